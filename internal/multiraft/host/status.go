@@ -107,7 +107,8 @@ type Stats struct {
 	Reads, Writes            uint64 // commands served since the process started
 
 	Applied   uint64 // writes, by leaders and followers
-	Lookups   uint64 // that had to read a page from its file
+	Lookups   uint64 // searches of saved runs
+	PageReads uint64 // that those made of files
 	DiskReads uint64
 
 	BufferPoolBytes int64
@@ -129,8 +130,8 @@ func (h *Host) Stats() Stats {
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total, DiskShort: disk.RoomFor(datadir.Keeping) < 0,
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: h.counts.reads.Load(), Writes: h.counts.writes.Load(),
-		Applied: h.env.Requests.Load(), Lookups: h.cfg.Store.State.PageReads(), DiskReads: diskReads,
-		BufferPoolBytes: h.cfg.Store.State.BufferPoolBytes(),
+		Applied: h.env.Requests.Load(), Lookups: h.cfg.Store.State.Lookups(), DiskReads: diskReads,
+		PageReads: h.cfg.Store.State.PageReads(), BufferPoolBytes: h.cfg.Store.State.BufferPoolBytes(),
 	}
 }
 

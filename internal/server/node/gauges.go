@@ -67,10 +67,10 @@ func (g gauges) host(out scrape) {
 
 	out.gauge("memory_budget_bytes", "The node's --memory.", g.node.cfg.Host.MemoryBytes)
 	out.gauge("machine_memory_bytes", "Memory of the machine, or of the node's container.", MachineMemory())
-	out.gauge("buffer_pool_bytes", "Memory that holds pages of the ranges that this node leads.", h.BufferPoolBytes)
-	const lookups = "Look-ups for reads that were served and writes that were applied, by where they ended."
-	out.counter("lookups_total", lookups, "outcome", "cached", max(h.Reads+h.Applied, h.Lookups)-h.Lookups)
-	out.counter("lookups_total", lookups, "outcome", "store", h.Lookups)
+	out.gauge("buffer_pool_bytes", "Memory that holds pages of the files in which keys are looked up.", h.BufferPoolBytes)
+	const lookups = "Searches of saved data, for reads and for writes, by whether they had to read a file."
+	out.counter("lookups_total", lookups, "outcome", "cached", max(h.Lookups, h.PageReads)-h.PageReads)
+	out.counter("lookups_total", lookups, "outcome", "store", h.PageReads)
 
 	out.total("disk_reads_total", "Reads of the store that the page cache could not serve, those of compactions included.", h.DiskReads)
 

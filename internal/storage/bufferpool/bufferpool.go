@@ -45,19 +45,22 @@ const (
 	spareSegments = 1
 )
 
-// Class says which pages are evicted first.
+// Class says which pages are evicted first. Each class has the room that the earlier ones leave.
 type Class uint8
 
 const (
-	// Lasting pages are read again and again.
-	Lasting Class = iota
-	// Passing pages are mostly read again at once, or never. They have the room that the others leave,
-	// and can always have one part in passingShare.
+	// Busy pages are read many times a minute.
+	Busy Class = iota
+	// Lasting pages are read again and again, but each only now and then.
+	Lasting
+	// Passing pages are mostly read again at once, or never.
 	Passing
 
 	classes
-	passingShare = 64
 )
+
+// leastShares has, for each class that gives way to others, the part of the pool that it can always have.
+var leastShares = [classes]int{Lasting: 8, Passing: 64}
 
 // Pool is a bounded amount of memory, of which only what has been needed is resident.
 type Pool struct {
@@ -69,9 +72,9 @@ type Pool struct {
 	_            [64]byte // every reader looks at the above, and none at the rest
 
 	residentBytes atomic.Int64
-	demandBytes   atomic.Int64
-	offered       atomic.Bool          // a page has been offered since the last Maintain
-	crowded       [classes]atomic.Bool // a new page of the Class would evict another, as of the last Maintain
+	demandBytes   [classes]atomic.Int64 // the size of the open Tables' files
+	offered       atomic.Bool           // a page has been offered since the last Maintain
+	crowded       [classes]atomic.Bool  // a new page of the Class would evict another, as of the last Maintain
 
 	// missed has fingerprints of the latest pages that were not admitted. Each has one place, by its hash.
 	missed []atomic.Uint32
@@ -114,8 +117,10 @@ func New(maxBytes int64) *Pool {
 // ResidentBytes is the memory that the pool takes now.
 func (p *Pool) ResidentBytes() int64 { return p.residentBytes.Load() }
 
-// DemandBytes is about the memory that would hold all the Lasting pages of the open Tables.
-func (p *Pool) DemandBytes() int64 { return p.demandBytes.Load() * 9 / 8 }
+// DemandBytes is about the memory that would hold all the Busy and Lasting pages of the open Tables.
+func (p *Pool) DemandBytes() int64 {
+	return (p.demandBytes[Busy].Load() + p.demandBytes[Lasting].Load()) * 9 / 8
+}
 
 // Frame is where a page lies in its pool, or zero if it is not there.
 type Frame uint32
@@ -144,11 +149,11 @@ func (p *Pool) Page(f Frame) []byte {
 // Table is the pages that a pool has of one file.
 type Table struct {
 	Frames
-	pool        *Pool
-	id          uint32
-	class       Class
-	demandBytes int64
-	closed      bool // the pool's lock guards it
+	pool      *Pool
+	id        uint32
+	fileBytes int64
+	class     Class
+	closed    bool // the pool's lock guards it
 }
 
 // Frames has the Frame of each of a file's pages. Only the holder of the pool's lock changes them.
@@ -159,11 +164,8 @@ func (f Frames) Of(page int) Frame { return Frame(f[page].Load()) }
 
 // NewTable returns an empty Table, for a file that has so many pages of so many bytes in all.
 func (p *Pool) NewTable(class Class, pages int, fileBytes int64) *Table {
-	t := &Table{Frames: make(Frames, pages), pool: p, class: class}
-	if class == Lasting {
-		t.demandBytes = fileBytes
-	}
-	p.demandBytes.Add(t.demandBytes)
+	t := &Table{Frames: make(Frames, pages), pool: p, class: class, fileBytes: fileBytes}
+	p.demandBytes[class].Add(fileBytes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.freeIDs) == 0 {
@@ -173,6 +175,9 @@ func (p *Pool) NewTable(class Class, pages int, fileBytes int64) *Table {
 	p.tables[t.id] = t
 	return t
 }
+
+// Class returns that of the table's pages.
+func (t *Table) Class() Class { return t.class }
 
 func pop[T any](stack *[]T) T {
 	top := (*stack)[len(*stack)-1]
@@ -184,7 +189,7 @@ func pop[T any](stack *[]T) T {
 func (t *Table) Close() {
 	const ahead = 16 // each header is a cache miss
 	p := t.pool
-	p.demandBytes.Add(-t.demandBytes)
+	p.demandBytes[t.class].Add(-t.fileBytes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for page := range t.Frames {
@@ -229,7 +234,7 @@ func (t *Table) Offer(page int, head, body []byte) {
 	}
 }
 
-// Load is like Offer, but makes room, so long as that evicts no Lasting page. It reports whether the pool may have more.
+// Load is like Offer, but makes room, so long as that evicts only Passing pages. It reports whether the pool may have more.
 func (t *Table) Load(page int, head, body []byte) (hasRoom bool) {
 	p := t.pool
 	for {
@@ -285,7 +290,11 @@ func (p *Pool) Maintain() {
 		p.upkeep.Lock()
 		reserve := max(1, p.limit/reserveShare)
 		isFull := p.residentSegments()+reserve > p.limit
-		p.crowded[Lasting].Store(isFull && p.demandBytes.Load() > int64(p.limit*p.segmentBytes)/100*pagesPercent)
+		room := int64(p.limit*p.segmentBytes) / 100 * pagesPercent
+		for class := range Passing {
+			room -= p.demandBytes[class].Load()
+			p.crowded[class].Store(isFull && room < 0)
+		}
 		p.crowded[Passing].Store(isFull)
 		p.upkeep.Unlock()
 		p.makeRoom(reserve, true)
@@ -361,14 +370,19 @@ func (p *Pool) takeFree() *segment {
 func (p *Pool) victim(anyClass bool) *segment {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	lasting, passing := p.logs[Lasting], p.logs[Passing]
+	canSpare := func(class Class) bool { return len(p.logs[class]) > max(1, p.limit/leastShares[class]) }
 	switch {
-	case len(passing) > max(1, p.limit/passingShare):
-		return passing[0]
-	case anyClass && len(lasting) > 0:
-		return lasting[0]
-	case anyClass && len(passing) > 0:
-		return passing[0]
+	case canSpare(Passing):
+		return p.logs[Passing][0]
+	case !anyClass:
+		return nil
+	case canSpare(Lasting):
+		return p.logs[Lasting][0]
+	}
+	for _, log := range p.logs {
+		if len(log) > 0 {
+			return log[0]
+		}
 	}
 	return nil
 }

@@ -58,6 +58,6 @@ func (f *Folder) Copy(parsed *Run) (*Run, error) {
 		return nil, err
 	}
 	r := f.adopt(file.number, parsed.Summary)
-	f.keepIndex(r, encodedIndex)
+	f.keepIndex(r, encodedIndex, false)
 	return r, nil
 }

@@ -41,7 +41,7 @@ func (f *File) Finish() (*Run, error) {
 	r := f.folder.adopt(f.number, f.writer.summary)
 	r.archive.Store(f.writer.Archive)
 	if f.writer.builder.Layout != page.Changes { // most of which are never read
-		f.folder.keepIndex(r, encoded) // to spare its first reader the wait
+		f.folder.keepIndex(r, encoded, true) // to spare its first reader the wait
 	}
 	return r, nil
 }

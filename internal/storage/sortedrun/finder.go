@@ -34,6 +34,8 @@ type Finder struct {
 	active   []*search // those that are under way, and then, up to its capacity, the others
 	reader   epoch.Reader
 
+	begun, pageReads uint64 // in this Find, which adds them to its folder's counts as it ends
+
 	values  []byte // copies of those that were found in memory that will not last
 	small   [16]byte
 	buffer  []byte // for a page that is read from its file
@@ -87,9 +89,11 @@ func (f *Finder) Find(lookups []Lookup, wait bool) {
 		}
 		f.active = f.active[:0]
 	}
+	var folder *Folder
 	// A search that a filter has misled goes on to its next run beside the new ones.
 	for lookups = f.begin(lookups); len(f.active) > 0; lookups = f.begin(lookups) {
-		pool := f.active[0].Stack.folder.pool
+		folder = f.active[0].Stack.folder
+		pool := folder.pool
 		f.chooseRuns()
 		if f.dropEnded(); len(f.active) == 0 {
 			continue
@@ -107,6 +111,11 @@ func (f *Finder) Find(lookups []Lookup, wait bool) {
 		f.dropEnded()
 	}
 	f.lastRead = readPage{}
+	if folder != nil {
+		folder.lookups.Add(f.begun)
+		folder.pageReads.Add(f.pageReads)
+		f.begun, f.pageReads = 0, 0
+	}
 }
 
 // begin starts as many look-ups as there is room for, prefetches their words of all filters, and returns the rest.
@@ -115,6 +124,7 @@ func (f *Finder) begin(lookups []Lookup) (rest []Lookup) {
 	for ; len(lookups) > 0 && len(f.active) < together; lookups = lookups[1:] {
 		if l := &lookups[0]; l.Stack != nil {
 			l.Value, l.Err = nil, nil
+			f.begun++
 			f.active = f.active[:len(f.active)+1]
 			s := f.active[len(f.active)-1]
 			s.Lookup, s.probe, s.level = l, NewProbe(l.Hash), 0
@@ -182,10 +192,6 @@ func (f *Finder) locatePages() {
 		}
 		if !m.inFile {
 			prefetch.Read(m.rd)
-		}
-		if m.rd != nil && !m.hasLocator {
-			page, _ := m.rd.locate(s.Key)
-			s.page = min(page, m.rd.pages()-1)
 		}
 	}
 	for height := tallest; height > 0; height-- {
@@ -310,7 +316,7 @@ func (f *Finder) readPage(s *search, wait bool) (data []byte, err error) {
 	if f.buffer == nil {
 		f.buffer = make([]byte, 2*maxPageBytes)
 	}
-	r.folder.pageReads.Add(1)
+	f.pageReads++
 	if data, err = r.readPage(rd, number, f.buffer, wait); err != nil {
 		return nil, err
 	}

@@ -17,7 +17,11 @@ import (
 // serve has the files among some runs served, and their pages loaded if warm is set.
 func serve(f *Folder, runs []*Run, warm bool) {
 	files := slices.DeleteFunc(slices.Clone(runs), func(r *Run) bool { return !r.InFile() })
-	f.Serve(files, func(int) {})
+	var uses []Use
+	for _, r := range files {
+		uses = append(uses, Use{Run: r, Class: bufferpool.Lasting, Served: true})
+	}
+	f.SetUses(uses, func(int) {})
 	for _, r := range files {
 		r.WarmIndex(bufferpool.Lasting)
 		for offset := int64(0); warm && offset < r.PageBytes(); offset += WarmBytes {
@@ -27,7 +31,7 @@ func serve(f *Folder, runs []*Run, warm bool) {
 }
 
 func findAll(f *Folder, runs []*Run, keys []string) []Lookup {
-	stack, lookups := f.NewStack(new(StackCache), nil, runs, len(runs)%2 == 1), make([]Lookup, len(keys))
+	stack, lookups := f.NewStack(new(StackCache), nil, runs), make([]Lookup, len(keys))
 	for i, key := range keys {
 		lookups[i] = Lookup{Stack: stack, Key: []byte(key), Hash: Hash([]byte(key))}
 	}
@@ -109,7 +113,7 @@ func TestAKeyIsFoundAmongFilesWhoseFirstKeysBeginAlike(t *testing.T) {
 		lookups = append(lookups, Lookup{Key: []byte(first), Hash: Hash([]byte(first))})
 	}
 	for i := range lookups {
-		lookups[i].Stack = f.NewStack(new(StackCache), nil, runs, true)
+		lookups[i].Stack = f.NewStack(new(StackCache), nil, runs)
 	}
 	new(Finder).Find(lookups, true)
 	for _, l := range lookups {

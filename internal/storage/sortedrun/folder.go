@@ -25,7 +25,7 @@ const suffix = ".run"
 type Limits struct {
 	Files int
 	Bytes int64
-	Pool  *bufferpool.Pool // for the pages of the files that are served; may be nil
+	Pool  *bufferpool.Pool // for the pages of the files that are in use; may be nil
 	// Recycler, unless it is nil, takes the indexes that are evicted. Each Finder must then be in one of its Sections.
 	Recycler *Recycler
 }
@@ -41,6 +41,7 @@ type Folder struct {
 	recycler   *Recycler
 	_          [64]byte // every look-up reads the above
 
+	lookups    atomic.Uint64 // that Finders have made
 	pageReads  atomic.Uint64 // that look-ups have tried, since the pool lacked their pages
 	number     atomic.Uint64 // the highest in use
 	bytes      atomic.Int64
@@ -56,8 +57,8 @@ type Folder struct {
 	maxDescriptors int
 	descriptors    clock
 	indexes        indexCache
-	served         ring
-	servings       uint64 // counts the calls of Serve
+	used           ring   // see SetUses
+	listings       uint64 // counts the calls of SetUses
 	sweeps         int
 	discarded      []*Run
 	closed         bool
@@ -143,6 +144,9 @@ func (f *Folder) LastNumber() uint64 { return f.number.Load() }
 // DiskReads counts the reads that the page cache could not serve, and their time.
 func (f *Folder) DiskReads() (count uint64, took time.Duration) { return f.waits.Total() }
 
+// Lookups counts the searches of Stacks.
+func (f *Folder) Lookups() uint64 { return f.lookups.Load() }
+
 // PageReads counts the pages that look-ups have had to ask of their files.
 func (f *Folder) PageReads() uint64 { return f.pageReads.Load() }
 
@@ -197,9 +201,11 @@ func (f *Folder) closeFile(r *Run) {
 }
 
 // keepIndex returns a reader for a run's index, and keeps it likewise. It replaces one that has lost its filter.
-func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
+func (f *Folder) keepIndex(r *Run, encoded []byte, withLocator bool) *reader {
 	rd := newReader(encoded)
-	rd.encoded = encoded
+	if rd.encoded = encoded; withLocator {
+		rd.locatorOfPages()
+	}
 	if r.Extent() == nil && len(rd.last) > 0 {
 		both := string(rd.first) + string(rd.last) // one object for the collector to mark
 		r.extent.Store(&Extent{both[:len(rd.first)], both[len(rd.first):]})
@@ -211,11 +217,24 @@ func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
 	}
 	f.indexes.set(r, nil)
 	f.indexes.add(r, rd)
+	f.dropStacksIfHeavy()
+	return rd
+}
+
+// SetIndexLimit replaces Limits.Bytes.
+func (f *Folder) SetIndexLimit(bytes int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.indexes.setLimit(bytes)
+	f.dropStacksIfHeavy()
+}
+
+// dropStacksIfHeavy bounds the memory of the evicted indexes that Stacks may still have. The folder must be locked.
+func (f *Folder) dropStacksIfHeavy() {
 	const pinnedShare = 16 // of the limit, by which Stacks may exceed it
 	if f.indexes.evictedBytes > f.indexes.limit/pinnedShare {
 		f.dropStacks()
 	}
-	return rd
 }
 
 // dropStacks lets go of the indexes that only Stacks have. The folder must be locked.
@@ -246,7 +265,7 @@ func (f *Folder) Sweep() (err error) {
 		r.deleted.Store(true)
 		f.closeFile(r)
 		f.indexes.set(r, nil)
-		closing = f.stopServing(r, closing)
+		closing = f.endUse(r, closing)
 	}
 	const agingSweeps = 4 // about two seconds
 	if f.sweeps++; f.sweeps%agingSweeps == 0 {
@@ -274,5 +293,5 @@ func (f *Folder) Close() {
 	}
 	f.dropStacks()
 	f.mu.Unlock()
-	f.Serve(nil, nil)
+	f.SetUses(nil, nil)
 }

@@ -4,9 +4,9 @@ import "slices"
 
 // indexCache decides which files have their indexes and filters in memory. Its folder's lock guards it.
 //
-// The files that are served come first, since nearly every look-up is in one of them. The others have what is left
-// for as long as they use it, and at least one part in othersShare. Among either kind, the filters of archives go before any index does: a look-up
-// without a filter reads one page, but one without an index must first wait for all of that.
+// The filters of archives go before any index does: a look-up without a filter reads one page, but one without an index
+// must first wait for all of that. Among indexes, those of the files that are served come first, since callers wait for
+// them. The others have what is left for as long as they use it, and at least one part in othersShare.
 type indexCache struct {
 	limit          int64
 	served, others indexes
@@ -27,50 +27,60 @@ type indexes struct {
 func (c *indexCache) bytes() int64 { return c.served.bytes + c.others.bytes }
 
 func (c *indexCache) kindOf(r *Run) *indexes {
-	if r.served {
+	if r.served.Load() {
 		return &c.served
 	}
 	return &c.others
 }
 
-// roomForServed is how many more bytes the served files can have, without any of them losing anything.
-func (c *indexCache) roomForServed() int64 {
-	return c.limit - c.served.bytes - min(c.others.bytes, c.limit/othersShare)
+// roomForFilters is how many bytes of dropped filters may come back. It leaves some of the limit free, so that the next
+// few files do not push them out again.
+func (c *indexCache) roomForFilters() int64 {
+	const freeShare = 16
+	return c.limit - c.limit/freeShare - c.bytes()
 }
 
 // add gives a run that has none a reader, which may lose its filter, and makes room for it.
 func (c *indexCache) add(r *Run, rd *reader) {
-	for own := c.kindOf(r); c.bytes()+rd.bytes > c.limit; {
+	for c.bytes()+rd.bytes > c.limit {
 		othersBytes := c.others.bytes
-		if !r.served {
+		if !r.served.Load() {
 			othersBytes += rd.bytes
 		}
-		loser := &c.served
-		if othersHaveEnough := othersBytes > c.limit/othersShare; c.served.bytes == 0 || othersHaveEnough && c.others.bytes > 0 {
-			loser = &c.others
-		}
-		if loser == own && r.hasSpareFilter(rd) {
+		if outranksOthers := r.served.Load() && len(c.others.filtered.runs) > 0; r.hasSpareFilter(rd) && !outranksOthers {
 			rd = rd.withoutFilter()
-		} else if !c.shrink(loser) {
+		} else if !c.shrink(othersBytes) {
 			break
 		}
 	}
 	c.set(r, rd)
 }
 
+func (c *indexCache) setLimit(bytes int64) {
+	for c.limit = bytes; c.bytes() > c.limit && c.shrink(c.others.bytes); {
+	}
+}
+
 func (r *Run) hasSpareFilter(rd *reader) bool { return r.archive.Load() && len(rd.filter) > 0 }
 
-// shrink evicts one filter or index of a kind, and reports whether there was any.
-func (c *indexCache) shrink(kind *indexes) bool {
-	switch {
-	case len(kind.filtered.runs) > 0:
-		r := kind.filtered.runs[0]
-		c.set(r, r.reader.Load().withoutFilter())
-	case len(kind.runs) > 0:
-		c.set(kind.victim(func(r *Run) bool { return r.reader.Load().used.Swap(false) }), nil)
-	default:
+// shrink evicts one filter or index, and reports whether there was any. The files that are not served count as having
+// othersBytes.
+func (c *indexCache) shrink(othersBytes int64) bool {
+	for _, kind := range [...]*indexes{&c.others, &c.served} {
+		if len(kind.filtered.runs) > 0 {
+			r := kind.filtered.runs[0]
+			c.set(r, r.reader.Load().withoutFilter())
+			return true
+		}
+	}
+	loser := &c.served
+	if othersHaveEnough := othersBytes > c.limit/othersShare; c.served.bytes == 0 || othersHaveEnough && c.others.bytes > 0 {
+		loser = &c.others
+	}
+	if len(loser.runs) == 0 {
 		return false
 	}
+	c.set(loser.victim(func(r *Run) bool { return r.reader.Load().used.Swap(false) }), nil)
 	return true
 }
 
@@ -96,7 +106,7 @@ func (c *indexCache) set(r *Run, rd *reader) {
 // setServed changes the kind of a run.
 func (c *indexCache) setServed(r *Run, served bool) {
 	c.kindOf(r).remove(r)
-	r.served = served
+	r.served.Store(served)
 	c.kindOf(r).add(r)
 }
 

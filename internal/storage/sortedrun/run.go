@@ -2,7 +2,7 @@
 //
 // A run is pages of one to four kilobytes, and then an index and a Bloom filter. The
 // bytes are the same in memory as in a file. While a file is in use its index and filter are in memory,
-// so a look-up is at most one read of one page. The pages of the files that are served are kept in a buffer pool,
+// so a look-up is at most one read of one page. The pages of the files that are in use are kept in a buffer pool,
 // as far as they fit, and are verified once, on their way in. Scans and merges always read the files.
 //
 // The index has the checksums of the pages, and the run's Summary that of the index. So a page
@@ -71,11 +71,11 @@ type Run struct {
 	extent  atomic.Pointer[Extent] // nil until the index of its file has been read
 	archive atomic.Bool
 
-	table atomic.Pointer[bufferpool.Table] // nil unless the run is served, and has been warmed
+	table atomic.Pointer[bufferpool.Table] // nil unless the run is in use
 
-	// The folder's lock guards these.
-	served  bool
-	serving uint64 // the number of the last Serve that named the run
+	// These change only under the folder's lock.
+	served  atomic.Bool // see Use
+	listing uint64      // the number of the last SetUses that named the run, or zero if it is not in use
 }
 
 // Extent is the first and the last key of a run.
@@ -214,7 +214,7 @@ func (r *Run) loadIndex() (*reader, error) {
 	if crc32.Checksum(encoded, castagnoli) != r.indexSum {
 		return nil, r.damaged("has an index that fails its checksum")
 	}
-	return r.folder.keepIndex(r, encoded), nil
+	return r.folder.keepIndex(r, encoded, false), nil
 }
 
 // borrow returns the run's descriptor, which the caller must release.

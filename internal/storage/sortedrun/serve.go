@@ -13,31 +13,60 @@ import (
 // This file brings the files in which keys are looked up into memory, before the look-ups would.
 // None of it changes an answer, and it leaves any error for a look-up to meet. It needs no references to the runs.
 
-// Serve says in which files keys are now looked up. Only those have pages in the buffer pool,
-// and their indexes are the last to be evicted. It passes isNew each that was not served until now.
-func (f *Folder) Serve(runs []*Run, isNew func(place int)) {
+// Use is a file in which keys are being looked up.
+type Use struct {
+	Run   *Run
+	Class bufferpool.Class // of its pages
+	// Served says that callers wait for those look-ups. The indexes of such files are the last to be evicted.
+	Served bool
+}
+
+// SetUses says in which files keys are now looked up. Only those have pages in the buffer pool. It passes needsWarming
+// the place of each file that was not served until now, or whose filter was dropped and would now fit.
+func (f *Folder) SetUses(uses []Use, needsWarming func(place int)) {
 	var closing []*bufferpool.Table
 	f.mu.Lock()
-	f.servings++
-	for i, r := range runs {
-		if r.serving = f.servings; !r.served && !r.deleted.Load() && !f.closed {
-			f.served.add(r)
-			f.indexes.setServed(r, true)
-			isNew(i)
+	f.listings++
+	room := f.indexes.roomForFilters()
+	for i, use := range uses {
+		r := use.Run
+		if r.deleted.Load() || f.closed {
+			continue
+		}
+		if r.listing == 0 {
+			f.used.add(r)
+		}
+		r.listing = f.listings
+		if table := r.table.Load(); table != nil && table.Class() != use.Class {
+			closing = append(closing, r.table.Swap(nil))
+		}
+		wasServed := r.served.Load()
+		if use.Served != wasServed {
+			f.indexes.setServed(r, use.Served)
+		}
+		if rd := r.reader.Load(); rd != nil && 0 < rd.lostFilterBytes && rd.lostFilterBytes <= room {
+			room -= rd.lostFilterBytes
+			needsWarming(i)
+		} else if use.Served && !wasServed {
+			needsWarming(i)
 		}
 	}
-	for _, r := range slices.Backward(f.served.runs) {
-		if r.serving != f.servings {
-			closing = f.stopServing(r, closing)
+	for _, r := range slices.Backward(f.used.runs) {
+		if r.listing != f.listings {
+			closing = f.endUse(r, closing)
 		}
 	}
 	f.mu.Unlock()
 	closeTables(closing)
+	for _, use := range uses {
+		use.Run.admitPages(use.Class)
+	}
 }
 
-// stopServing appends the run's table, if it has one, to those that the caller must close. The folder must be locked.
-func (f *Folder) stopServing(r *Run, closing []*bufferpool.Table) []*bufferpool.Table {
-	if f.served.remove(r) {
+// endUse appends the run's table, if it has one, to those that the caller must close. The folder must be locked.
+func (f *Folder) endUse(r *Run, closing []*bufferpool.Table) []*bufferpool.Table {
+	if f.used.remove(r) {
+		r.listing = 0
 		f.indexes.setServed(r, false)
 	}
 	if table := r.table.Swap(nil); table != nil {
@@ -46,16 +75,31 @@ func (f *Folder) stopServing(r *Run, closing []*bufferpool.Table) []*bufferpool.
 	return closing
 }
 
+// admitPages has the buffer pool take the pages of a file that is in use, unless its index is not in memory.
+func (r *Run) admitPages(class bufferpool.Class) {
+	f, rd := r.folder, r.reader.Load()
+	if rd == nil || r.table.Load() != nil {
+		return
+	}
+	table := f.pool.NewTable(class, rd.pages(), r.PageBytes())
+	f.mu.Lock()
+	taken := r.listing != 0 && r.table.CompareAndSwap(nil, table)
+	f.mu.Unlock()
+	if !taken {
+		table.Close()
+	}
+}
+
 func closeTables(tables []*bufferpool.Table) {
 	for _, table := range tables {
 		table.Close()
 	}
 }
 
-// WarmIndex opens a served file, and loads its index. From then on the buffer pool takes its pages.
+// WarmIndex opens a file that is in use, and loads its index. From then on the buffer pool takes its pages.
 func (r *Run) WarmIndex(class bufferpool.Class) {
 	f := r.folder
-	if rd := r.reader.Load(); rd != nil && f.hasRoomForFilter(r, rd) {
+	if rd := r.reader.Load(); rd != nil && f.hasRoomForFilter(rd) {
 		_, _ = r.loadIndex()
 	}
 	rd, err := r.openPinned(true)
@@ -67,20 +111,14 @@ func (r *Run) WarmIndex(class bufferpool.Class) {
 	if d, err := r.borrow(true); err == nil {
 		d.release()
 	}
-	table := f.pool.NewTable(class, rd.pages(), r.PageBytes())
-	f.mu.Lock()
-	taken := r.served && r.table.CompareAndSwap(nil, table)
-	f.mu.Unlock()
-	if !taken {
-		table.Close()
-	}
+	r.admitPages(class)
 }
 
-// hasRoomForFilter reports whether a served run's reader has lost its filter, and could have it back.
-func (f *Folder) hasRoomForFilter(r *Run, rd *reader) bool {
+// hasRoomForFilter reports whether a reader has lost its filter, and could have it back.
+func (f *Folder) hasRoomForFilter(rd *reader) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return r.served && rd.lostFilterBytes > 0 && rd.lostFilterBytes <= f.indexes.roomForServed()
+	return rd.lostFilterBytes > 0 && rd.lostFilterBytes <= f.indexes.roomForFilters()
 }
 
 // Warmer reads the pages of served files, for one goroutine at a time. The zero Warmer is ready for use.
@@ -96,13 +134,13 @@ const WarmBytes = 224 << 10
 func (r *Run) PageBytes() int64 { return r.Bytes - r.indexBytes }
 
 // IsServed reports whether the run is still served, once WarmIndex has been called.
-func (r *Run) IsServed() bool { return r.table.Load() != nil }
+func (r *Run) IsServed() bool { return r.served.Load() && r.table.Load() != nil }
 
 // IsArchive reports whether MarkArchive applies to the run.
 func (r *Run) IsArchive() bool { return r.archive.Load() }
 
 // IntoPool loads the pages that begin within WarmBytes of an offset into the buffer pool.
-// It reports whether there was room for them, without evicting any that are Lasting.
+// It reports whether there was room for them, without evicting any but Passing ones.
 func (w *Warmer) IntoPool(r *Run, offset int64) (hadRoom bool) {
 	rd, table := r.reader.Load(), r.table.Load()
 	if rd == nil || table == nil || !rd.pin() {

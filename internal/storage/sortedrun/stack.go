@@ -49,11 +49,11 @@ type part struct {
 type member struct {
 	filter Filter
 	locator
-	frames             bufferpool.Frames // of the table
-	table              *bufferpool.Table // nil if the buffer pool does not take its pages
-	run                *Run
-	rd                 *reader
-	inFile, hasLocator bool
+	frames bufferpool.Frames // of the table
+	table  *bufferpool.Table // nil if the buffer pool does not take its pages
+	run    *Run
+	rd     *reader
+	inFile bool
 }
 
 // placeIn returns the place, within a level, of the only member that can have a key.
@@ -113,8 +113,7 @@ func (c *StackCache) Of(source any) *Stack {
 }
 
 // NewStack makes a Stack of runs, newest first, and keeps it in c. The same source must always mean the same runs.
-// Only a tree that is served has locators made. A follower's audit has too few look-ups to repay them.
-func (f *Folder) NewStack(c *StackCache, source any, runs []*Run, served bool) *Stack {
+func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
 	s := &Stack{folder: f, source: source, members: make([]member, len(runs)), levels: make([]level, 0, len(runs))}
 	s.generation = f.generation.Load()
 	var above *Extent
@@ -122,10 +121,7 @@ func (f *Folder) NewStack(c *StackCache, source any, runs []*Run, served bool) *
 		m, extent := &s.members[i], r.Extent()
 		m.run, m.inFile = r, r.InFile()
 		if rd, err := r.open(false); err == nil && rd.pages() > 0 {
-			m.rd, m.filter = rd, rd.filter
-			if m.hasLocator = served || rd.locator.Load() != nil; m.hasLocator {
-				m.locator = *rd.locatorOfPages()
-			}
+			m.rd, m.filter, m.locator = rd, rd.filter, *rd.locatorOfPages()
 		}
 		if table := r.table.Load(); table != nil {
 			m.table, m.frames = table, table.Frames

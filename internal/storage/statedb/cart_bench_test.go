@@ -297,7 +297,9 @@ func (s *cartShop) beginCart(second int) {
 // makeEntries makes the log of one second.
 func (s *cartShop) makeEntries(second int) {
 	const otherWrites, deliveryRows = storeCartsPerSecond * 83 / 100, 32
-	add := func(key string, n int64) { s.schedule(second, key, command.Command{Op: command.StockAdd, ID: s.newID(), N: n}) }
+	add := func(key string, n int64) {
+		s.schedule(second, key, command.Command{Op: command.StockAdd, ID: s.newID(), N: n})
+	}
 	for range storeCartsPerSecond {
 		s.beginCart(second)
 	}

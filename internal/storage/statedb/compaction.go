@@ -252,7 +252,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 			return in.bytes > quota || t == History && !worthMergingHistory(in, all)
 		})
 		fanIn := int64(searchedFanIn)
-		if t == Rows && r.served.Load() {
+		if t == Rows {
 			fanIn = servedFanIn
 		}
 		n = max(n, t.bySize(layers, free, fanIn))

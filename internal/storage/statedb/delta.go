@@ -13,11 +13,11 @@ type Delta struct {
 }
 
 // fanIn returns that of the merges in memory that follow the Delta's save.
-func (d *Delta) fanIn(t Tree, served bool) int64 {
+func (d *Delta) fanIn(t Tree) int64 {
 	switch {
 	case t == History:
 		return unsearchedFanIn
-	case served && t != Carts:
+	case t != Carts:
 		return servedFanIn
 	}
 	return searchedFanIn

@@ -87,7 +87,8 @@ func (r *Range) stackOf(t Tree, layers *[]layer) *sortedrun.Stack {
 	if stack := r.trees[t].stack.Of(layers); stack != nil {
 		return stack
 	}
-	return r.store.folder.NewStack(&r.trees[t].stack, layers, runsOf(*layers), r.served.Load())
+	r.searchedAt.Store(r.store.warmUp.plans.Load() + 1)
+	return r.store.folder.NewStack(&r.trees[t].stack, layers, runsOf(*layers))
 }
 
 // Get passes a key's value, which is empty if it has none, to use, which must not keep it.

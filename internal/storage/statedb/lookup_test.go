@@ -107,6 +107,39 @@ func TestAWarmUpBringsTheRangesThatAreServedIntoMemoryAndNoOthers(t *testing.T) 
 	requireNoLeaks(t, s.Store)
 }
 
+func TestAFollowerKeepsThePagesOfItsNewerRowsThoughTheLeadersFillThePool(t *testing.T) {
+	const rows, changed = 100_000, 3000
+	s, meta := openCounted(t, disk.New(), 256<<10, 0), &Meta{Range: describe(3, "", "")}
+	leader, follower := s.stock(t, &Meta{Range: describe(2, "", "")}, rows), s.stock(t, meta, rows)
+	leader.SetServed(true)
+	for i := range changed {
+		follower.Put(Rows, numberedKey(i*7), []byte("<changed>"))
+	}
+	must(t, follower.Save(meta))
+	compactAll(t, s.Store, eager)
+	readAll := func(r *Range, count, stride int) (reads int) {
+		before := s.reads
+		for i := range count {
+			must(t, r.Get(Rows, numberedKey(i*stride), func([]byte) error { return nil }))
+		}
+		return s.reads - before
+	}
+	for range 30 {
+		warm(s.Store)
+		readAll(follower, changed/10, 70)
+		readAll(leader, rows/50, 50)
+	}
+	if reads := readAll(follower, changed, 7); reads > 0 {
+		t.Errorf("the rows that have changed take %d reads", reads)
+	}
+	for range searchedPlans + 1 {
+		warm(s.Store)
+	}
+	if readAll(follower, changed, 7) == 0 {
+		t.Error("a follower that has been idle still has pages in the pool")
+	}
+}
+
 func TestABusyPageComesIntoAPoolThatIsFull(t *testing.T) {
 	const rows = 30_000
 	s := openCounted(t, disk.New(), 64<<10, 0)

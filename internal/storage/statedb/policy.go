@@ -251,12 +251,12 @@ func (s *Store) candidates() []candidate {
 }
 
 // crowded reports whether look-ups in a tree must test many runs in memory, which are too large for a save to merge.
-// A restart leaves a run for every save in the journal, and a follower merges few. The range must be locked.
+// A restart leaves a run for every save in the journal. The range must be locked.
 func (r *Range) crowded(t Tree) bool {
 	const maxRuns = 16
 	layers := r.trees[t].current()
 	inMemory := layers[:leading(layers, false)]
-	return t != History && r.served.Load() && len(inMemory) > maxRuns && !sum(inMemory).small()
+	return t != History && len(inMemory) > maxRuns && !sum(inMemory).small()
 }
 
 // choose returns the wasteful trees to compact next, the first last, and those that there is no room for.

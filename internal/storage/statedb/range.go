@@ -40,6 +40,8 @@ type Range struct {
 	lastChange command.LogicalTime // see LastChange; zero until it is known
 
 	logicalBytes [trees]atomic.Int64 // what LogicalBytes last found
+	// searchedAt is the number of the plan of the warm-up that followed the last making of a Stack, or zero.
+	searchedAt atomic.Uint64
 
 	// mu orders the batches that change the range, and guards its trees.
 	mu        sync.Mutex
@@ -182,7 +184,7 @@ func (r *Range) storeDelta(meta *Meta, d *Delta) error {
 	r.stageDelta(b, meta, d)
 	r.dropTrimmed(b)
 	for t := range trees {
-		b.note(r.mergeInMemory(b, t, d.fanIn(t, r.served.Load())))
+		b.note(r.mergeInMemory(b, t, d.fanIn(t)))
 		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes)
 	}
 	return b.commit()

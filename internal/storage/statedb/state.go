@@ -325,6 +325,9 @@ func (s *Store) ReadRound() uint64 { return s.folder.ReadRound() }
 // DiskReads counts the reads of runs that the page cache could not serve, those of compactions included, and their time.
 func (s *Store) DiskReads() (count uint64, took time.Duration) { return s.folder.DiskReads() }
 
+// Lookups counts the searches of saved runs, for reads and for writes, on leaders and followers.
+func (s *Store) Lookups() uint64 { return s.folder.Lookups() }
+
 // PageReads counts the pages that look-ups have had to ask of their files, since the buffer pool lacked them.
 func (s *Store) PageReads() uint64 { return s.folder.PageReads() }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
@@ -20,6 +21,9 @@ import (
 //   - Its rows go to the buffer pool. That costs much CPU, and spares each look-up only a system call, so the caller
 //     paces it. They take only the room that is free, so each file is tried just once. Carts and ids stay with the
 //     kernel, since their pages are seldom read twice.
+//
+// A follower executes every write, and so looks up rows too. Nobody waits for it, so its files are not warmed, but the
+// buffer pool takes the pages that it reads.
 
 // warmStage is what a file needs next.
 type warmStage int
@@ -31,7 +35,13 @@ const (
 	warmStages
 )
 
+// searchedPlans is for how many plans a range counts as being searched, after it has made a Stack. A tree that is
+// searched makes one at least every two seconds.
+const searchedPlans = 20
+
 type warmUp struct {
+	plans atomic.Uint64 // counts the calls of PlanWarmUp
+
 	mu     sync.Mutex
 	queues [warmStages][]warmJob
 	// kernelBytes is how much more the kernel may be asked to cache, until its stage has run out of files.
@@ -40,8 +50,8 @@ type warmUp struct {
 	// expected is the ranges that the last plan took for served, though they are not yet.
 	expected []keyspace.RangeID
 
-	planned []warmJob        // scratch of PlanWarmUp
-	runs    []*sortedrun.Run // likewise
+	planned []warmJob       // scratch of PlanWarmUp
+	uses    []sortedrun.Use // likewise
 }
 
 // warmJob is what is left to do for one file.
@@ -49,30 +59,36 @@ type warmJob struct {
 	run      *sortedrun.Run
 	owner    keyspace.RangeID
 	tree     Tree
+	class    bufferpool.Class
+	served   bool
 	runBytes int64 // of all the files of its run
 	offset   int64
 }
 
-// PlanWarmUp notes which files are served, and queues the new ones for WarmIndex, WarmKernel and WarmPool.
+// PlanWarmUp notes which files are in use, and queues those that are newly served for
+// WarmIndex, WarmKernel and WarmPool.
 // The ranges that are expected to be served, which must be in order, count as if they were.
 // It should be called about twice a second, and when a range with files begins to be served. Calls must not overlap.
 func (s *Store) PlanWarmUp(expected ...keyspace.RangeID) (queued bool) {
 	w := &s.warmUp
+	plan := w.plans.Add(1)
 	s.mu.Lock()
 	for _, r := range s.ranges {
-		if _, isExpected := slices.BinarySearch(expected, r.id); isExpected || r.served.Load() {
-			w.planned = r.appendWarmJobs(w.planned)
+		_, isExpected := slices.BinarySearch(expected, r.id)
+		searchedAt := r.searchedAt.Load()
+		if served := isExpected || r.served.Load(); served || searchedAt != 0 && plan < searchedAt+searchedPlans {
+			w.planned = r.appendWarmJobs(w.planned, served)
 		}
 	}
 	s.mu.Unlock()
-	for i := range w.planned {
-		w.runs = append(w.runs, w.planned[i].run)
+	for _, job := range w.planned {
+		w.uses = append(w.uses, sortedrun.Use{Run: job.run, Class: job.class, Served: job.served})
 	}
 	var added []warmJob
-	s.folder.Serve(w.runs, func(place int) { added = append(added, w.planned[place]) })
+	s.folder.SetUses(w.uses, func(place int) { added = append(added, w.planned[place]) })
 	clear(w.planned)
-	clear(w.runs)
-	w.planned, w.runs = w.planned[:0], w.runs[:0]
+	clear(w.uses)
+	w.planned, w.uses = w.planned[:0], w.uses[:0]
 	s.cfg.BufferPool.Maintain()
 	slices.SortStableFunc(added, func(a, b warmJob) int { return cmp.Compare(a.runBytes, b.runBytes) })
 
@@ -101,13 +117,15 @@ func (s *Store) Warmth(id keyspace.RangeID) (cached, pooled bool) {
 }
 
 // appendWarmJobs appends one for each file in which keys are looked up. The history is only ever scanned.
-func (r *Range) appendWarmJobs(jobs []warmJob) []warmJob {
+func (r *Range) appendWarmJobs(jobs []warmJob, served bool) []warmJob {
 	for _, t := range [...]Tree{Rows, IDs, Carts} {
 		for layers := r.trees[t].current(); len(layers) > 0; layers = layers[runLength(layers):] {
 			if run := layers[:runLength(layers)]; run[0].InFile() {
-				runBytes := sum(run).bytes
+				job := warmJob{owner: r.id, tree: t, served: served, runBytes: sum(run).bytes}
+				job.class = t.classOfPages(len(run) == len(layers), served)
 				for i := range run {
-					jobs = append(jobs, warmJob{run: run[i].Run, owner: r.id, tree: t, runBytes: runBytes})
+					job.run = run[i].Run
+					jobs = append(jobs, job)
 				}
 			}
 		}
@@ -115,8 +133,22 @@ func (r *Range) appendWarmJobs(jobs []warmJob) []warmJob {
 	return jobs
 }
 
+// classOfPages ranks a run's pages by how many reads of files each byte of the buffer pool would save.
+//
+// The newer runs of rows are small, and have the popular rows and those of the open carts, which every replica will
+// write again. The oldest run has the rest, of which a leader reads three times as many as a follower.
+func (t Tree) classOfPages(isOldest, served bool) bufferpool.Class {
+	switch {
+	case t == Rows && !isOldest:
+		return bufferpool.Busy
+	case t == Rows && served:
+		return bufferpool.Lasting
+	}
+	return bufferpool.Passing
+}
+
 // HasFiles reports whether a warm-up would have anything to read for the range. Any goroutine may call it.
-func (r *Range) HasFiles() bool { return len(r.appendWarmJobs(nil)) > 0 }
+func (r *Range) HasFiles() bool { return len(r.appendWarmJobs(nil, true)) > 0 }
 
 // WarmIndex loads one index, and reports whether any was due. Several calls may be under way at once.
 func (s *Store) WarmIndex() (more bool) {
@@ -125,12 +157,8 @@ func (s *Store) WarmIndex() (more bool) {
 	if !due {
 		return false
 	}
-	if job.tree == Rows {
-		job.run.WarmIndex(bufferpool.Lasting)
-	} else {
-		job.run.WarmIndex(bufferpool.Passing)
-	}
-	if job.tree == Rows || !job.run.IsArchive() { // its pages would crowd out those that are read more
+	job.run.WarmIndex(job.class)
+	if job.served && !job.run.IsArchive() { // an archive's pages would crowd out those that are read more
 		w.add(warmKernel, job)
 	}
 	return true
