@@ -33,6 +33,15 @@ var _ = register([]bug{
 	{name: "warm-up-takes-damaged-page", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/serve.go", " || r.verify(rd, number, data) != nil", ""},
 	}},
+	{name: "restart-forgets-unseen-tokens", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/remembered.go", "m.shared.lastUnseenToken.Store(uint64(m.meta.LastToken))", ""},
+	}},
+	{name: "merge-forgets-unseen-tokens", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/merge.go", "m.noteUnseenTokens()", ""},
+	}},
+	{name: "token-answers-later-stamp", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/remembered.go", "stored.Tick < call.Stamp", "false"},
+	}},
 	{name: "locator-ignores-tie", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/finder.go", "if tied {", "if tied && false {"},
 	}},

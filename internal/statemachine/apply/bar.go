@@ -26,6 +26,6 @@ func (m *Machine) barIfInDoubt(call *command.Call) {
 		return
 	}
 	m.dedup.PutUntil(m.nameToken(call), barRecord, call.Stamp)
-	m.noteToken(call.Stamp)
+	m.noteToken(call.Token, call.Stamp)
 	call.Status, call.Reason = command.Stale, cmp.Or(call.Reason, "too few of the range's nodes have free disk space")
 }

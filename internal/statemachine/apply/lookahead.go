@@ -5,7 +5,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -41,7 +40,7 @@ func (a *Lookahead) Add(m *Machine, call *command.Call) {
 		m.trees.PrefetchPut(statedb.Carts, a.name)
 		a.name = a.name[:0]
 	}
-	a.add(m.trees, m.meta.LastToken, call)
+	a.add(m.shared, call)
 	a.noteStockWrite(m, call)
 }
 
@@ -54,11 +53,10 @@ func (a *Lookahead) lendScratch(m *Machine) {
 // while the machine applies earlier entries. The machine's worker must then call Adopt.
 func (a *Lookahead) Scout(s *Shared, entries iter.Seq[[]*command.Call]) {
 	a.scouted, a.scoutedAs, a.lastRow = s, s.current.Load(), a.lastRow[:0]
-	trees, lastToken := s.trees, ticks.Tick(s.lastToken.Load())
 	for calls := range entries {
 		for i, call := range calls {
 			prefetchLaterCalls(calls[i:])
-			a.add(trees, lastToken, call)
+			a.add(s, call)
 		}
 	}
 	a.trees.Scout()
@@ -75,8 +73,8 @@ func (a *Lookahead) Adopt(m *Machine) bool {
 	return true
 }
 
-func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *command.Call) {
-	key := call.Key
+func (a *Lookahead) add(s *Shared, call *command.Call) {
+	trees, key := s.trees, call.Key
 	switch first := &call.Commands[0]; {
 	case OfOneRow(call), first.Op == command.StockSettle:
 		if key == string(a.lastRow) { // as it is for most writes to a hot key
@@ -105,7 +103,7 @@ func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *comman
 			a.addName(trees, statedb.IDs, statedb.Name(a.name, key, c.ID))
 		}
 	}
-	if mayHaveToken := call.Stamp <= lastToken; mayHaveToken && call.Token != (command.Token{}) {
+	if call.Token != (command.Token{}) && s.mayHaveToken(call) {
 		a.addName(trees, statedb.IDs, statedb.TokenName(a.name, key, call.Token.Sender, call.Token.Serial))
 	}
 }

@@ -92,6 +92,7 @@ func (m *Machine) merge(header entry.Header, terms *entry.MergeTerms) (Effect, e
 	}
 	m.meta = merged
 	m.dedup.NoteAbsorbed(&right.dedup)
+	m.noteUnseenTokens()
 	m.showClock()
 	m.noteSaved(&m.meta)
 	m.event(observe.MergeCommitted)

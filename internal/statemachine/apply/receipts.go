@@ -111,7 +111,7 @@ func (m *Machine) answerAsker(cart string, asker carts.Asker, answer command.Res
 	m.name = statedb.TokenName(m.name[:0], cart, asker.Token.Sender, asker.Token.Serial)
 	m.payload = answer.Append(m.payload[:0])
 	m.dedup.PutUntil(m.name, m.payload, asker.Stamp)
-	m.noteToken(asker.Stamp)
+	m.noteToken(asker.Token, asker.Stamp)
 }
 
 // putReceipt stores m.payload under m.name, as a receipt of the record that was loaded last.

@@ -21,9 +21,9 @@ type Shared struct {
 
 	// origin is the local time at which the range's clock, run back from its last entry, would have read zero.
 	origin atomic.Int64
-	// lastToken is a recent Meta.LastToken, by which a scout guesses whether tokens will be looked up.
-	lastToken atomic.Uint64
-	_         [16]byte // to fill a cache line
+	// lastToken is Meta.LastToken. A stored token that the node has not noted has no later stamp than lastUnseenToken.
+	lastToken, lastUnseenToken atomic.Uint64
+	_                          [8]byte // to fill a cache line
 }
 
 // Shared returns what other goroutines may use of the machine.

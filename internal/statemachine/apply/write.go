@@ -244,7 +244,7 @@ func (m *Machine) putToken(call *command.Call) {
 			m.payload = call.Results[i].Append(m.payload)
 		}
 		m.dedup.PutUntil(m.nameToken(call), m.payload, call.Stamp)
-		m.noteToken(call.Stamp)
+		m.noteToken(call.Token, call.Stamp)
 	}
 }
 

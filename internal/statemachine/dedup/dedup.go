@@ -79,6 +79,7 @@ func (t *Table) IsInTime(deadline ticks.Tick) bool {
 // Record is what has been stored under a name.
 type Record struct {
 	Timestamp time.Duration // statedb.Forever if it is dated by a tick
+	Tick      ticks.Tick    // zero unless it is
 	Payload   []byte        // valid until the table is next asked; nil if there is no record
 }
 
@@ -97,6 +98,9 @@ func (t *Table) Find(name []byte) (r Record, err error) {
 		if len(payload) > 0 && t.meta.Remembers(name, value) {
 			t.found = append(t.found[:0], payload...)
 			r = Record{Timestamp: timestamp, Payload: t.found}
+			if _, dated := statedb.SplitTimestamp(value); timestamp == statedb.Forever {
+				r.Tick, _ = statedb.SplitTick(dated)
+			}
 		}
 		return nil
 	})
