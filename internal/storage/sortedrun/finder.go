@@ -1,6 +1,7 @@
 package sortedrun
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/epoch"
@@ -55,8 +56,10 @@ const (
 	together = 32
 	// maxPrefetchBytes bounds what is prefetched of anything that may be large.
 	maxPrefetchBytes = 1024
-	// maxPrefetchParts of a Stack are enough for a tree of the shop.
-	maxPrefetchParts = 8
+	// maxPrefetchFilters of a Stack are those of its runs in memory and of its small files.
+	maxPrefetchFilters = 8
+	// windowLevels is how many filters a search tests together.
+	windowLevels = 4
 	// maxKeptValueBytes bounds the buffer that a Finder keeps for values.
 	maxKeptValueBytes = 256 << 10
 )
@@ -65,8 +68,16 @@ const (
 type search struct {
 	*Lookup // nil once it has ended
 	probe   Probe
-	level   int     // the next to be tried
-	member  *member // that is being asked
+
+	// The search tests the filters of the levels from window up to windowEnd together. The arrays have a place for each.
+	window, windowEnd int
+	members           [windowLevels]int32       // that can have the key, where the level has filters
+	words             [windowLevels]*filterWord // of their filters, while untested is set
+	untested          bool
+	admitted          uint32 // has a bit for each place whose filter admits the key, until that level has been asked
+
+	level  int     // that is being asked
+	member *member // likewise
 
 	// The search is at a node of the member's locator, whose pages begin with page. At height zero, it has its page.
 	node, height, page int
@@ -118,35 +129,20 @@ func (f *Finder) Find(lookups []Lookup, wait bool) {
 	}
 }
 
-// begin starts as many look-ups as there is room for, prefetches their words of all filters, and returns the rest.
+// begin starts as many look-ups as there is room for, and returns the rest.
 func (f *Finder) begin(lookups []Lookup) (rest []Lookup) {
-	old := len(f.active)
 	for ; len(lookups) > 0 && len(f.active) < together; lookups = lookups[1:] {
 		if l := &lookups[0]; l.Stack != nil {
 			l.Value, l.Err = nil, nil
 			f.begun++
 			f.active = f.active[:len(f.active)+1]
 			s := f.active[len(f.active)-1]
-			s.Lookup, s.probe, s.level = l, NewProbe(l.Hash), 0
+			s.Lookup, s.probe, s.window, s.windowEnd, s.admitted = l, NewProbe(l.Hash), 0, 0, 0
 			prefetch.Slice(l.Stack.levels)
-			prefetch.Slice(l.Stack.parts[:min(len(l.Stack.parts), maxPrefetchParts)])
-		}
-	}
-	for _, s := range f.active[old:] {
-		for i := range s.Stack.levels {
-			if filter := s.filterOf(&s.Stack.levels[i]); len(filter) > 0 {
-				prefetch.Read(&filter.word(s.probe)[0])
-			}
+			prefetch.Slice(l.Stack.filters[:min(len(l.Stack.filters), maxPrefetchFilters)])
 		}
 	}
 	return lookups
-}
-
-func (s *search) filterOf(l *level) Filter {
-	if !l.hasFilters {
-		return l.filter
-	}
-	return s.Stack.parts[l.firstPart+s.Stack.placeIn(l, s.Key)].filter
 }
 
 // dropEnded takes the searches that have ended out of the active ones. They keep no pointer to any run.
@@ -165,20 +161,67 @@ func (f *Finder) dropEnded() {
 
 // chooseRuns takes each search to its next run whose filter admits the key. If there is none, the search ends.
 func (f *Finder) chooseRuns() {
-	for _, s := range f.active {
-		levels := s.Stack.levels
-		for s.level < len(levels) && !s.filterOf(&levels[s.level]).MayHold(s.probe) {
-			s.level++
+	for testing := true; testing; {
+		testing = false
+		for _, s := range f.active {
+			if s.needsWindow() {
+				s.openWindow()
+				testing = true
+			}
 		}
-		if s.level == len(levels) {
+		for _, s := range f.active {
+			if s.untested {
+				s.testWindow()
+			}
+		}
+	}
+	for _, s := range f.active {
+		if s.admitted == 0 {
 			s.Lookup = nil
 			continue
 		}
-		l := &levels[s.level]
-		s.member = &s.Stack.members[l.from+s.Stack.placeIn(l, s.Key)]
-		s.level++
+		place := bits.TrailingZeros32(s.admitted)
+		s.admitted &^= 1 << place
+		s.level = s.window + place
+		member := s.members[place]
+		if l := &s.Stack.levels[s.level]; !l.hasFilters {
+			member = s.Stack.memberFor(l, s.Key)
+		}
+		s.member = &s.Stack.members[member]
 		prefetch.Read(s.member)
 	}
+}
+
+func (s *search) needsWindow() bool { return s.admitted == 0 && s.windowEnd < len(s.Stack.levels) }
+
+// noFilter stands for the word of a run that has no filter, and so admits every key.
+var noFilter = filterWord{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+
+// openWindow moves on to the next levels, and prefetches the key's word of each one's filter.
+func (s *search) openWindow() {
+	stack := s.Stack
+	s.window, s.windowEnd, s.untested = s.windowEnd, min(s.windowEnd+windowLevels, len(stack.levels)), true
+	for place := range s.windowEnd - s.window {
+		s.words[place] = &noFilter
+		if l := &stack.levels[s.window+place]; l.hasFilters {
+			s.members[place] = stack.memberFor(l, s.Key)
+			if filter := stack.filters[s.members[place]]; len(filter) > 0 {
+				s.words[place] = filter.word(s.probe)
+				prefetch.Read(&s.words[place][0])
+			}
+		}
+	}
+}
+
+func (s *search) testWindow() {
+	for place := range s.windowEnd - s.window {
+		var admits uint32
+		if s.words[place].admits(s.probe) {
+			admits = 1
+		}
+		s.admitted |= admits << place
+	}
+	s.words, s.untested = [windowLevels]*filterWord{}, false // so as not to keep the runs in memory
 }
 
 // locatePages takes each search down its run's locator.
@@ -302,11 +345,11 @@ func (f *Finder) readPage(s *search, wait bool) (data []byte, err error) {
 	if hasMoreInMemory := m.rd == nil || table != m.table; hasMoreInMemory {
 		s.Stack.stale.Store(true)
 	}
-	if !rd.filter.MayHold(s.probe) || !rd.spans(s.Key) {
+	if untested := m.rd == nil; untested && !rd.filter.MayHold(s.probe) || !rd.spans(s.Key) {
 		return nil, nil
 	}
 	// An early value in any run but the oldest must be found, since it may hide a late one.
-	if isOldest := s.level == len(s.Stack.levels); isOldest && rd.allBefore(number, s.Since) {
+	if isOldest := s.level == len(s.Stack.levels)-1; isOldest && rd.allBefore(number, s.Since) {
 		return nil, nil
 	}
 	if f.lastRead.run == r && f.lastRead.number == number {

@@ -39,20 +39,23 @@ func NewProbe(hash uint64) Probe {
 	return Probe{hash, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)}
 }
 
-func (f Filter) word(p Probe) []byte {
+// filterWord is the part of a Filter that has all of some key's bits.
+type filterWord [8]byte
+
+func (w *filterWord) admits(p Probe) bool { return binary.LittleEndian.Uint64(w[:])&p.mask == p.mask }
+
+func (f Filter) word(p Probe) *filterWord {
 	i, _ := bits.Mul64(p.hash, uint64(len(f)/8))
-	return f[8*i:]
+	return (*filterWord)(f[8*i:])
 }
 
 func (f Filter) add(p Probe) {
-	word := f.word(p)
+	word := f.word(p)[:]
 	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|p.mask)
 }
 
-// MayHold reports whether a key may have been added. Look-ups are much slower if it is too long to be inlined.
-func (f Filter) MayHold(p Probe) bool {
-	return len(f) == 0 || binary.LittleEndian.Uint64(f.word(p))&p.mask == p.mask
-}
+// MayHold reports whether a key may have been added.
+func (f Filter) MayHold(p Probe) bool { return len(f) == 0 || f.word(p).admits(p) }
 
 // index finds a key's page. It is searched as it lies on disk, so opening a run decodes nothing.
 //

@@ -2,7 +2,8 @@ package sortedrun
 
 import (
 	"math"
-	"slices"
+	"math/bits"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -16,7 +17,8 @@ import (
 type Stack struct {
 	levels     []level
 	members    []member
-	parts      []part // one for each of the members that share a level
+	filters    []Filter // of each member
+	heads      []head   // of the first key of each member that shares a level
 	folder     *Folder
 	source     any         // identifies the list of runs
 	stale      atomic.Bool // a member has come into memory since the Stack was made
@@ -31,23 +33,28 @@ func (s *Stack) isCurrent() bool {
 // level is consecutive runs that have no key in common, each with its keys below those of the one before, as the
 // files of a large run have. A look-up asks only one of them.
 type level struct {
-	filter   Filter // of the only member, if there is just one
-	from, to int32  // among the members
-	// These are for a level of several members.
-	firstPart  int32
-	skip       uint16 // how many bytes all its keys share
+	from, to   int32  // among the members
+	skip       uint16 // how many bytes all its keys share, if it has several members
 	hasFilters bool
 }
 
-// part is what it takes to choose a member of a level, and to test its filter.
-type part struct {
-	head   uint64 // the eight bytes of its first key that follow the level's skip
-	filter Filter
+// head is the sixteen bytes of a key that follow a level's skip, as a number. Eight would not tell the files of a
+// store's ids apart, since "cart/" and "gtin/" come before their digits.
+type head struct{ high, low uint64 }
+
+func (l *level) headOf(key []byte) head {
+	return head{wordAt(key, int(l.skip)), wordAt(key, int(l.skip)+8)}
+}
+
+// isBelow returns one if h is less than other, and otherwise zero.
+func (h head) isBelow(other head) uint64 {
+	_, borrow := bits.Sub64(h.low, other.low, 0)
+	_, borrow = bits.Sub64(h.high, other.high, borrow)
+	return borrow
 }
 
 // member is a run, with what it had in memory when the Stack was made. If rd is nil, it had nothing.
 type member struct {
-	filter Filter
 	locator
 	frames bufferpool.Frames // of the table
 	table  *bufferpool.Table // nil if the buffer pool does not take its pages
@@ -56,36 +63,34 @@ type member struct {
 	inFile bool
 }
 
-// placeIn returns the place, within a level, of the only member that can have a key.
-func (s *Stack) placeIn(l *level, key []byte) int32 {
-	low, high := int32(0), l.to-l.from-1
-	if low == high {
-		return 0
+// memberFor returns the place of the only member of a level that can have a key.
+func (s *Stack) memberFor(l *level, key []byte) int32 {
+	if l.to-l.from == 1 {
+		return l.from
 	}
-	head := wordAt(key, int(l.skip)) // if the key differs sooner, no member has it
-	for low < high {
-		middle := (low + high) / 2
-		first := s.parts[l.firstPart+middle].head
-		if first < head || first == head && s.members[l.from+middle].run.Extent().First <= string(key) {
-			high = middle
-		} else {
-			low = middle + 1
-		}
+	// That is the first member which does not begin above the key. If the key differs within the skip, none has it.
+	heads, sought, place := s.heads[l.from:l.to], l.headOf(key), uint64(0)
+	for count := uint64(len(heads)); count > 1; count -= count / 2 {
+		place += count / 2 & -sought.isBelow(heads[place+count/2-1]) // no branch to mispredict
 	}
-	return low
+	if heads[place] != sought {
+		return l.from + int32(place)
+	}
+	tied := s.members[l.from+int32(place) : l.to]
+	return l.to - int32(len(tied)) + int32(sort.Search(len(tied)-1, func(i int) bool {
+		return tied[i].run.Extent().First <= string(key)
+	}))
 }
 
-// addParts completes a level of several members.
-func (s *Stack) addParts(l *level) {
-	members := s.members[l.from:l.to]
-	lowest, highest := members[len(members)-1].run.Extent().First, members[0].run.Extent().Last
-	skip := min(page.Shared(wire.ViewBytes(lowest), wire.ViewBytes(highest)), math.MaxUint16)
-	l.firstPart, l.skip = int32(len(s.parts)), uint16(skip)
-	s.parts = slices.Grow(s.parts, len(members))
-	for i := range members {
-		m := &members[i]
-		s.parts = append(s.parts, part{wordAt(wire.ViewBytes(m.run.Extent().First), skip), m.filter})
-		l.hasFilters = l.hasFilters || len(m.filter) > 0
+// addHeads completes a level of several members.
+func (s *Stack) addHeads(l *level) {
+	if s.heads == nil {
+		s.heads = make([]head, len(s.members))
+	}
+	lowest, highest := s.members[l.to-1].run.Extent().First, s.members[l.from].run.Extent().Last
+	l.skip = uint16(min(page.Shared(wire.ViewBytes(lowest), wire.ViewBytes(highest)), math.MaxUint16))
+	for i := l.from; i < l.to; i++ {
+		s.heads[i] = l.headOf(wire.ViewBytes(s.members[i].run.Extent().First))
 	}
 }
 
@@ -115,28 +120,27 @@ func (c *StackCache) Of(source any) *Stack {
 // NewStack makes a Stack of runs, newest first, and keeps it in c. The same source must always mean the same runs.
 func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
 	s := &Stack{folder: f, source: source, members: make([]member, len(runs)), levels: make([]level, 0, len(runs))}
-	s.generation = f.generation.Load()
+	s.filters, s.generation = make([]Filter, len(runs)), f.generation.Load()
 	var above *Extent
 	for i, r := range runs {
 		m, extent := &s.members[i], r.Extent()
 		m.run, m.inFile = r, r.InFile()
 		if rd, err := r.open(false); err == nil && rd.pages() > 0 {
-			m.rd, m.filter, m.locator = rd, rd.filter, *rd.locatorOfPages()
+			m.rd, s.filters[i], m.locator = rd, rd.filter, *rd.locatorOfPages()
 		}
 		if table := r.table.Load(); table != nil {
 			m.table, m.frames = table, table.Frames
 		}
-		if continuesLevel := above != nil && extent != nil && extent.Last < above.First; continuesLevel {
-			l := &s.levels[len(s.levels)-1]
-			l.filter, l.to = nil, l.to+1
-		} else {
-			s.levels = append(s.levels, level{filter: m.filter, from: int32(i), to: int32(i + 1)})
+		if continuesLevel := above != nil && extent != nil && extent.Last < above.First; !continuesLevel {
+			s.levels = append(s.levels, level{from: int32(i)})
 		}
+		l := &s.levels[len(s.levels)-1]
+		l.to, l.hasFilters = int32(i+1), l.hasFilters || len(s.filters[i]) > 0
 		above = extent
 	}
 	for i := range s.levels {
 		if l := &s.levels[i]; l.to-l.from > 1 {
-			s.addParts(l)
+			s.addHeads(l)
 		}
 	}
 	if c.stack.Store(s); !c.listed.Swap(true) {
