@@ -178,6 +178,9 @@ func (f *Folder) openFile(r *Run) (*descriptor, error) {
 		return nil, err
 	}
 	d := &descriptor{file: file, fd: file.Fd()}
+	if d.fd != vfs.InvalidFd {
+		pread.SkipAccessTimes(d.fd)
+	}
 	d.users.Store(1)
 	d.used.Store(true)
 	f.mu.Lock()

@@ -36,3 +36,11 @@ func waiting(fd uintptr, p []byte, offset int64) int {
 	}
 	return int(read)
 }
+
+// SkipAccessTimes has reads of a descriptor leave its file's time of access alone, which spares each a look at the
+// clock and at the inode. The kernel allows that only to the file's owner, and anybody else's reads work as before.
+func SkipAccessTimes(fd uintptr) {
+	if flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0); err == nil {
+		_, _ = unix.FcntlInt(fd, unix.F_SETFL, flags|unix.O_NOATIME)
+	}
+}
