@@ -6,7 +6,7 @@ import (
 )
 
 // compactions is how many may be under way at once, so that a long one does not keep memory from being freed.
-const compactions = 3
+const compactions = statedb.MaxLongMerges + 1
 
 // compactor runs the store's compactions a step at a time, and gives back the space that they free.
 type compactor struct {
@@ -32,7 +32,7 @@ func (c *compactor) start(h *Host) {
 	}
 }
 
-// Submit implements sched.Pool. Compactions yield to commands for as long as memory allows.
+// Submit implements sched.Pool. Compactions yield to commands until the store finds them urgent.
 func (c *compactor) Submit(step sched.Task) {
 	if c.host.cfg.Store.State.CompactionUrgent() {
 		c.urgent.Submit(step)

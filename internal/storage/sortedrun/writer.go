@@ -30,6 +30,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Writer struct {
 	// Archive, if it is set before the first pair, gives the run larger pages, and marks it: see Run.MarkArchive.
 	Archive bool
+	// LargePages gives it those pages alone.
+	LargePages bool
 
 	summary Summary
 	filter  Filter
@@ -112,7 +114,7 @@ func (w *Writer) pageBytes() int {
 	switch {
 	case w.builder.Layout == page.Changes:
 		return changesPageBytes
-	case w.Archive:
+	case w.Archive, w.LargePages:
 		return archivePageBytes
 	}
 	return pageBytes

@@ -35,6 +35,10 @@ const (
 	// tinyRunBytes is the size below which runs are merged in twos, whatever the fan-in.
 	// A run takes about a quarter of that in memory besides its bytes, and a node may have 80,000 trees.
 	tinyRunBytes = 2 << 10
+
+	// A merge that reads more than longMergeFiles of full size takes a third of a second, or up to a minute. While there
+	// are MaxLongMerges of those, a tree leaves memory by a short one, and a later one takes in its large runs.
+	longMergeFiles, MaxLongMerges = 16, 2
 )
 
 func (t total) small() bool { return t.bytes <= smallBytes && t.pairs <= smallPairs }
@@ -121,6 +125,9 @@ func (r *Range) newMerge(t Tree, n int) *merge {
 	}
 	m.output = newOutput(t, m.whole, in.pairs)
 	m.fileBytes = fileBytes
+	if t == IDs && in.bytes > r.store.longMergeBytes() { // nearly all of which are too old for anybody to ask about
+		m.largePages, m.writer.LargePages = true, true
+	}
 	return m
 }
 
@@ -222,6 +229,7 @@ type Compaction struct {
 	owner       *Range
 	absorptions int           // the owner's, when it began
 	span        keyspace.Span // likewise
+	isLong      bool          // see longMergeFiles
 }
 
 // isVoid reports whether the inputs are no longer the owner's layers. The range must be locked.
@@ -247,6 +255,9 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	case evict && n > 0 && sum(layers[:n]).bytes <= r.store.quota.Unclaimed()-r.store.policy.Load().LastBytes:
 		// A merge that has no room must not keep runs in the journal, which would grow until it had none to shrink in.
 		quota, all := r.store.mergeQuota(), sum(layers)
+		if r.store.longMerges.Load() >= MaxLongMerges {
+			quota = min(quota, r.store.longMergeBytes())
+		}
 		free = sort.Search(free, func(last int) bool {
 			in := sum(layers[:last+1])
 			return in.bytes > quota || t == History && !worthMergingHistory(in, all)
@@ -273,13 +284,22 @@ func (r *Range) begin(m *merge, claim *room.Claim) *Compaction {
 	ref(m.runs())
 	r.markBusy(m.tree, m.inputs, true)
 	r.compacting = append(r.compacting, r.span)
-	return &Compaction{merge: m, owner: r, absorptions: r.absorptions, span: r.span}
+	c := &Compaction{merge: m, owner: r, absorptions: r.absorptions, span: r.span}
+	if c.isLong = sum(m.inputs).bytes > r.store.longMergeBytes(); c.isLong {
+		r.store.longMerges.Add(1)
+	}
+	return c
 }
+
+func (s *Store) longMergeBytes() int64 { return longMergeFiles * s.fileBytes() }
 
 // noteEnded must come as the compaction is committed or given up. The range must be locked.
 func (c *Compaction) noteEnded() {
 	i := slices.Index(c.owner.compacting, c.span)
 	c.owner.compacting = slices.Delete(c.owner.compacting, i, i+1)
+	if c.isLong {
+		c.owner.store.longMerges.Add(-1)
+	}
 }
 
 // runs returns all that the merge reads.

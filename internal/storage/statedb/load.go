@@ -141,10 +141,10 @@ func (s *Store) loadFiles() error {
 	if err != nil {
 		return err
 	}
-	const leastFiles, leastBytes = 16, 4 << 20
+	const leastFiles = 16
 	limits := sortedrun.Limits{
 		Files: max(s.cfg.OpenFiles, leastFiles),
-		Bytes: cmp.Or(s.cfg.IndexBytes, max(s.cfg.MemoryBytes/indexShare, leastBytes)),
+		Bytes: s.indexBudget(),
 		Pool:  s.cfg.BufferPool, Recycler: s.recycler,
 	}
 	openFolder := sortedrun.OpenFolder

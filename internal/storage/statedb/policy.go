@@ -54,6 +54,11 @@ type planner struct {
 	pebbleBytes         atomic.Int64 // on disk, at the last Reclaim
 	outdated            atomic.Bool  // the list must be made again
 
+	// pilingUp says that runs are coming faster than they are merged, in some tree whose look-ups must test them all.
+	pilingUp atomic.Bool
+	// longMerges counts the compactions under way that read more than longMergeFiles of full size.
+	longMerges atomic.Int32
+
 	listMu sync.Mutex
 	list   []candidate // the most pressing last
 }
@@ -116,7 +121,12 @@ func (s *Store) journalBudget() int64 {
 }
 
 // CompactionUrgent reports whether compactions should no longer yield to other work.
-func (s *Store) CompactionUrgent() bool { return s.journalBytes.Load() > s.journalBudget()*9/8 }
+//
+// Putting a merge off saves nothing, and each run that waits makes every look-up dearer. If merges only yielded, a busy
+// node would get busier by its own backlog, and would not recover when the load had passed.
+func (s *Store) CompactionUrgent() bool { return s.pilingUp.Load() || s.journalIsOverBudget() }
+
+func (s *Store) journalIsOverBudget() bool { return s.journalBytes.Load() > s.journalBudget()*9/8 }
 
 // CompactionBehind reports whether compactions are so far behind that work in bulk should wait.
 func (s *Store) CompactionBehind() bool { return s.journalBytes.Load() > s.journalMemory()*3/2 }
@@ -143,7 +153,7 @@ func (s *Store) countJournal(t Tree, bytes int64) {
 
 // noteGrowth is told a tree's size in the journal after a save, lest the next Policy come too late.
 func (s *Store) noteGrowth(journalBytes int64) {
-	if journalBytes >= s.policy.Load().TreeBytes || s.CompactionUrgent() {
+	if journalBytes >= s.policy.Load().TreeBytes || s.journalIsOverBudget() {
 		s.outdated.Store(true)
 	}
 }
@@ -198,6 +208,7 @@ func (s *Store) candidates() []candidate {
 	}
 	quota, overdue := s.mergeQuota(), s.overdueSegment()
 	var mayPass []candidate
+	isAnyOverdue := false
 	for _, r := range ranges {
 		r.mu.Lock()
 		for t := range trees {
@@ -206,7 +217,7 @@ func (s *Store) candidates() []candidate {
 			}
 			layers := r.trees[t].current()
 			c := candidate{Range: r, tree: t, journalBytes: sum(layers[:leading(layers, true)]).journalBytes}
-			excess += c.journalBytes
+			excess, isAnyOverdue = excess+c.journalBytes, isAnyOverdue || r.overdue(t)
 			due := r.needsFullCompaction(t)
 			if due || r.trees[t].splits > 0 || r.trees[t].pass.begun() {
 				mayPass = append(mayPass, c)
@@ -226,6 +237,9 @@ func (s *Store) candidates() []candidate {
 			}
 		}
 		r.mu.Unlock()
+	}
+	if !isAnyOverdue {
+		s.pilingUp.Store(false)
 	}
 	wasteful, putOff := choose(wasteful, quota)
 	for _, c := range putOff {
@@ -257,6 +271,13 @@ func (r *Range) crowded(t Tree) bool {
 	layers := r.trees[t].current()
 	inMemory := layers[:leading(layers, false)]
 	return t != History && len(inMemory) > maxRuns && !sum(inMemory).small()
+}
+
+// overdue reports whether a tree's runs in memory should long have gone to a file. The range must be locked.
+func (r *Range) overdue(t Tree) bool {
+	layers := r.trees[t].current()
+	waitingBytes := sum(layers[:leading(layers, false)]).journalBytes
+	return t != History && waitingBytes >= 2*r.store.policy.Load().TreeBytes || r.crowded(t)
 }
 
 // choose returns the wasteful trees to compact next, the first last, and those that there is no room for.
@@ -312,7 +333,21 @@ func (s *Store) Bytes() int64 {
 }
 
 // Sweep deletes the files that nothing needs. Unlike Reclaim it never waits for Pebble, which may be waiting for their space.
-func (s *Store) Sweep() error { return errors.Join(s.folder.Sweep(), s.segments.sweep()) }
+// It also gives the indexes their present share of memory.
+func (s *Store) Sweep() error {
+	s.folder.SetIndexLimit(s.indexBudget())
+	return errors.Join(s.folder.Sweep(), s.segments.sweep())
+}
+
+// indexBudget is the memory for the indexes and filters of files.
+//
+// A node with few ranges has little in its journal, and lends the indexes as much again as their own share. That loan
+// shrinks twice as fast as the journal grows, so the two together never take more than they could without it.
+func (s *Store) indexBudget() int64 {
+	const leastBytes = 4 << 20
+	share := s.cfg.MemoryBytes / indexShare
+	return cmp.Or(s.cfg.IndexBytes, max(share, 2*(share-s.journalBytes.Load()), leastBytes))
+}
 
 // Reclaim sweeps, and gives back the space of the journal's deleted runs if they are many.
 // It may take seconds. It should be called about twice a second, and calls must not overlap.

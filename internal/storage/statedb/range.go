@@ -178,6 +178,9 @@ func (r *Range) storeDelta(meta *Meta, d *Delta) error {
 	var bytes int64
 	for t := range trees {
 		bytes += sum(d.layers[t]).bytes
+		if isSearched := r.trees[t].stack.Peek() != nil; isSearched && r.overdue(t) {
+			r.store.pilingUp.Store(true)
+		}
 	}
 	b := r.store.newBatchFor(int(bytes))
 	b.maySeparate = true
