@@ -3,6 +3,7 @@ package sortedrun
 import (
 	"math/bits"
 	"time"
+	"unsafe"
 
 	"github.com/larchkv/larch/internal/base/epoch"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
@@ -59,7 +60,7 @@ const (
 	// maxPrefetchFilters of a Stack are those of its runs in memory and of its small files.
 	maxPrefetchFilters = 8
 	// windowLevels is how many filters a search tests together.
-	windowLevels = 4
+	windowLevels = 16
 	// maxKeptValueBytes bounds the buffer that a Finder keeps for values.
 	maxKeptValueBytes = 256 << 10
 )
@@ -207,7 +208,7 @@ func (s *search) openWindow() {
 			s.members[place] = stack.memberFor(l, s.Key)
 			if filter := stack.filters[s.members[place]]; len(filter) > 0 {
 				s.words[place] = filter.word(s.probe)
-				prefetch.Read(&s.words[place][0])
+				prefetch.Read((*byte)(unsafe.Pointer(s.words[place]))) // indexing would load the word, to check for nil
 			}
 		}
 	}
