@@ -2,6 +2,7 @@ package apply
 
 import (
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/calendar"
@@ -59,17 +60,32 @@ func endsCart(op command.Op) bool {
 func (a *Lookahead) followWithLines(m *Machine, cart string) {
 	a.name = statedb.CartName(a.name[:0], cart)
 	_ = m.trees.Get(statedb.Carts, a.name, func(value []byte) error {
-		_, encoded := statedb.SplitTimestamp(value)
-		err := a.record.Decode(wire.View(encoded))
-		for _, it := range a.record.Items {
-			if m.meta.Range.Contains(it.Key) {
-				a.trees.FollowWithRow(m.trees, wire.ViewBytes(it.Key))
-			}
-		}
-		clear(a.record.Items)
-		return err
+		a.followWithLinesOf(value, m.trees, m.meta.Range)
+		return nil
 	})
 	a.name = a.name[:0]
+}
+
+// scoutLines is a scout's second pass. It sees only saved records, but a cart that is newer has its rows unsaved too.
+func (a *Lookahead) scoutLines(s *Shared) {
+	for _, place := range a.endings {
+		if a.scoutedAs != nil {
+			a.followWithLinesOf(a.trees.Scouted(place), s.trees, a.scoutedAs)
+		}
+	}
+	a.endings = a.endings[:0]
+	a.trees.ScoutFollowUps()
+}
+
+func (a *Lookahead) followWithLinesOf(storedRecord []byte, trees *statedb.Range, d *keyspace.Descriptor) {
+	_, encoded := statedb.SplitTimestamp(storedRecord)
+	_ = a.record.Decode(wire.View(encoded)) // the write will meet the error again
+	for i := range a.record.Items {
+		if key := a.record.Items[i].Key; d.Contains(key) {
+			a.trees.FollowWithRow(trees, wire.ViewBytes(key))
+		}
+	}
+	clear(a.record.Items)
 }
 
 // followWithSettling prepares for the scan that settles a key's row, if one is due. It returns the row if it is stock.

@@ -18,6 +18,7 @@ type Lookahead struct {
 	lastRow []byte // the key of the last that was added for the present machine
 
 	stockWrites []stockWrite // until the Run
+	endings     []int        // until the end of a Scout: the places of the records whose lines will be written
 	record      carts.Record // scratch
 
 	scratch   scratch
@@ -56,10 +57,14 @@ func (a *Lookahead) Scout(s *Shared, entries iter.Seq[[]*command.Call]) {
 	for calls := range entries {
 		for i, call := range calls {
 			prefetchLaterCalls(calls[i:])
+			if endsCart(call.Commands[0].Op) {
+				a.endings = append(a.endings, a.trees.Added()) // add begins with the cart's record
+			}
 			a.add(s, call)
 		}
 	}
 	a.trees.Scout()
+	a.scoutLines(s)
 }
 
 // Adopt has a machine use what Scout has found, and reports whether it can. It cannot if it has replaced the machine

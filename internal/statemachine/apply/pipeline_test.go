@@ -44,6 +44,23 @@ func TestScoutsAndBackgroundSavesChangeNoAnswer(t *testing.T) {
 	}
 }
 
+func TestAScoutFindsTheRowsOfACartThatEnds(t *testing.T) {
+	n := oneStore(t)
+	n.expect(n.request("cart", withLines(command.CartReserve, 1, "k", 5, "z", 3)), "0")
+	must(t, n.machines[0].Save())
+	commit, scout := []*command.Call{{Request: n.request("cart", withLines(command.CartCommit, 1))}}, new(Lookahead)
+	scout.Scout(n.machines[0].Shared(), slices.Values([][]*command.Call{commit}))
+	n.run("z", add("meanwhile", 10))
+	lookupsByScout := n.env.Store.Lookups()
+	n.scouted = func([]*command.Call) *Lookahead { return scout }
+	n.expect(commit[0].Request, "0")
+	if later := n.env.Store.Lookups() - lookupsByScout; later > 0 {
+		t.Errorf("the apply worker made %d look-ups of its own", later)
+	}
+	n.expect(n.request("k", counts), "95")
+	n.expect(n.request("z", counts), "107")
+}
+
 func disturbPipeline(n *node, r *rand.Rand) {
 	switch m, luck := n.machines[r.IntN(len(n.machines))], r.IntN(200); {
 	case luck < 20:

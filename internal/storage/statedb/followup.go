@@ -18,7 +18,7 @@ func (a *Lookahead) FollowWithGet(r *Range, name []byte, since time.Duration) {
 	a.follow(r, IDs, name, since)
 }
 
-// FollowWithRow is FollowWithGet for a Get of a row.
+// FollowWithRow is FollowWithGet for a Get of a row. It may follow a Scout too.
 func (a *Lookahead) FollowWithRow(r *Range, key []byte) { a.follow(r, Rows, key, 0) }
 
 func (a *Lookahead) follow(r *Range, t Tree, name []byte, since time.Duration) {
@@ -28,8 +28,9 @@ func (a *Lookahead) follow(r *Range, t Tree, name []byte, since time.Duration) {
 	gets := a.followUps.gets
 	gets.Add(r, t, name)
 	added := &gets.all[len(gets.all)-1]
-	added.Since = since
-	r.trees[t].memtable.prefetch(added.Hash)
+	if added.Since = since; a.hasRun { // a scout must not touch the memtable
+		r.trees[t].memtable.prefetch(added.Hash)
+	}
 }
 
 // FollowWithScan reads the pages with which a ScanSince of such a range will begin.
@@ -58,9 +59,16 @@ func (a *Lookahead) RunFollowUps() {
 	a.findOrNoteCold(&gets.lookups)
 }
 
+// ScoutFollowUps is Scout for what FollowWithRow has noted.
+func (a *Lookahead) ScoutFollowUps() {
+	if gets := a.followUps.gets; gets != nil && len(gets.all) > 0 {
+		gets.Scout()
+	}
+}
+
 // found is Lookahead.found for the follow-ups.
 func (f *followUps) found(r *Range, t Tree, key []byte, hash uint64) (value []byte, known bool) {
-	if f.gets == nil || !f.gets.hasRun {
+	if f.gets == nil || !f.gets.hasRun && f.gets.adopter == nil {
 		return nil, false
 	}
 	return f.gets.found(r, t, key, hash)

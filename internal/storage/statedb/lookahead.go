@@ -90,7 +90,18 @@ func (a *Lookahead) Scout() {
 func (a *Lookahead) Adopt(r *Range) {
 	r.lookahead, a.adopter = a, r
 	prefetch.Slice(a.places)
+	if gets := a.followUps.gets; gets != nil && len(gets.all) > 0 {
+		gets.adopter = r
+		prefetch.Slice(gets.places)
+	}
 }
+
+// Added counts the keys that have been added, which is the place of the next.
+func (a *Lookahead) Added() int { return len(a.all) }
+
+// Scouted returns what Scout has found for the key at a place, as a hint of what else will be looked up. It may be out
+// of date. It is empty if the key was added before, or could not be found without waiting.
+func (a *Lookahead) Scouted(place int) []byte { return a.all[place].Value }
 
 // fillPlaces enters the look-ups in places. A key that was added twice is looked up once.
 func (a *Lookahead) fillPlaces() {
