@@ -60,26 +60,33 @@ func endsCart(op command.Op) bool {
 func (a *Lookahead) followWithLines(m *Machine, cart string) {
 	a.name = statedb.CartName(a.name[:0], cart)
 	_ = m.trees.Get(statedb.Carts, a.name, func(value []byte) error {
-		a.followWithLinesOf(value, m.trees, m.meta.Range)
+		a.followWithLinesOf(cart, value, m.trees, m.meta.Range)
 		return nil
 	})
 	a.name = a.name[:0]
 }
 
+// ending is a write that may end a cart, and the place of its record among a scout's look-ups.
+type ending struct {
+	cart  string
+	place int
+}
+
 // scoutLines is a scout's second pass. It sees only saved records, but a cart that is newer has its rows unsaved too.
 func (a *Lookahead) scoutLines(s *Shared) {
-	for _, place := range a.endings {
+	for _, e := range a.endings {
 		if a.scoutedAs != nil {
-			a.followWithLinesOf(a.trees.Scouted(place), s.trees, a.scoutedAs)
+			a.followWithLinesOf(e.cart, a.trees.Scouted(e.place), s.trees, a.scoutedAs)
 		}
 	}
+	clear(a.endings)
 	a.endings = a.endings[:0]
 	a.trees.ScoutFollowUps()
 }
 
-func (a *Lookahead) followWithLinesOf(storedRecord []byte, trees *statedb.Range, d *keyspace.Descriptor) {
-	_, encoded := statedb.SplitTimestamp(storedRecord)
-	_ = a.record.Decode(wire.View(encoded)) // the write will meet the error again
+func (a *Lookahead) followWithLinesOf(cart string, stored []byte, trees *statedb.Range, d *keyspace.Descriptor) {
+	_, encoded := statedb.SplitTimestamp(stored)
+	_ = a.record.Next(cart, wire.View(encoded)) // the write will meet the error again
 	for i := range a.record.Items {
 		if key := a.record.Items[i].Key; d.Contains(key) {
 			a.trees.FollowWithRow(trees, wire.ViewBytes(key))

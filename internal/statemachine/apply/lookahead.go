@@ -17,9 +17,9 @@ type Lookahead struct {
 	name    []byte // scratch
 	lastRow []byte // the key of the last that was added for the present machine
 
-	stockWrites []stockWrite // until the Run
-	endings     []int        // until the end of a Scout: the places of the records whose lines will be written
-	record      carts.Record // scratch
+	stockWrites []stockWrite  // until the Run
+	endings     []ending      // until the end of a Scout
+	record      carts.Scanner // scratch
 
 	scratch   scratch
 	borrowers []*Machine // of that, until the Reset
@@ -58,7 +58,7 @@ func (a *Lookahead) Scout(s *Shared, entries iter.Seq[[]*command.Call]) {
 		for i, call := range calls {
 			prefetchLaterCalls(calls[i:])
 			if endsCart(call.Commands[0].Op) {
-				a.endings = append(a.endings, a.trees.Added()) // add begins with the cart's record
+				a.endings = append(a.endings, ending{call.Key, a.trees.Added()}) // add begins with the cart's record
 			}
 			a.add(s, call)
 		}
@@ -88,12 +88,10 @@ func (a *Lookahead) add(s *Shared, call *command.Call) {
 		a.lastRow = append(a.lastRow[:0], key...)
 		a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
 	case first.Op == command.CartLine:
-		a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
-		a.addName(trees, statedb.Carts, statedb.LineName(a.name, key, first.ID))
-		a.addName(trees, statedb.IDs, statedb.LineName(a.name, key, first.ID))
-		if hold := command.HoldOf(first.ID); hold != "" {
-			a.addName(trees, statedb.IDs, statedb.Name(a.name, key, hold))
-		}
+		carts.EachWrite(key, first, func(key, write string) bool {
+			a.addLine(trees, key, first.ID, write)
+			return true
+		})
 	case first.Op.Cart(), first.Op == command.CartTend:
 		a.addName(trees, statedb.Carts, statedb.CartName(a.name, key))
 		if first.Op.Grows() { // a new name is looked for among the finished carts
@@ -110,6 +108,18 @@ func (a *Lookahead) add(s *Shared, call *command.Call) {
 	}
 	if call.Token != (command.Token{}) && s.mayHaveToken(call) {
 		a.addName(trees, statedb.IDs, statedb.TokenName(a.name, key, call.Token.Sender, call.Token.Serial))
+	}
+}
+
+// addLine is for a record's write to one of its lines.
+func (a *Lookahead) addLine(trees *statedb.Range, key, cart, encoded string) {
+	a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
+	a.addName(trees, statedb.Carts, statedb.LineName(a.name, key, cart))
+	if write, _ := carts.DecodeWrite(encoded); write.NeedsSales() && !write.IsFirstSale {
+		a.addName(trees, statedb.IDs, statedb.LineName(a.name, key, cart))
+	}
+	if hold := command.HoldOf(cart); hold != "" {
+		a.addName(trees, statedb.IDs, statedb.Name(a.name, key, hold))
 	}
 }
 

@@ -98,6 +98,7 @@ func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range) *Machine {
 	m.shared = &Shared{env: env, trees: trees}
 	m.shared.clock.Store(int64(meta.Clock))
 	m.noteUnseenTokens()
+	m.shared.hasEmbedded.Store(meta.HasEmbedded)
 	m.shared.origin.Store(math.MaxInt64 / 2) // no read comes before the first Backdate
 	m.shared.current.Store(meta.Range)
 	return m
@@ -202,6 +203,7 @@ func (m *Machine) advanceTime(h entry.Header) {
 	lastEntry := m.meta.Logical
 	m.advanceClock(h.Elapsed)
 	m.followHint(h.Now)
+	m.dropSpentBoundaries(h)
 	m.followWindow(h)
 	if h.Mark.Tick != 0 {
 		m.dedup.AddMark(h.Mark)
