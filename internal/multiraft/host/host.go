@@ -132,7 +132,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		Cores: cores, MemoryBytes: memoryBytes, IDWindow: ticks.DefaultWindow,
 		NearsMemoryLimit: func() bool { return true }, // for lack of a measure
 		TrimEntries:      10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
-		BusyRate: pace.DefaultBusyRate, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
+		BusyRate: pace.DefaultBusyRate, SaveBytes: 1 << 20, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		CompareRangeRate: 25, CompareNodeRate: 2000, PipelineCommands: lookaheadWrites,
 		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),

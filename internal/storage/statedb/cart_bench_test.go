@@ -39,7 +39,7 @@ import (
 var (
 	cartStores    = flag.Int("carts.stores", 3, "the stores of BenchmarkCarts, of which the node leads every third")
 	cartSeconds   = flag.Int("carts.seconds", 600, "how long its shop trades; the last third is measured")
-	cartSaveBytes = flag.Int("carts.save-bytes", 256<<10, "the size at which its ranges are saved")
+	cartSaveBytes = flag.Int("carts.save-bytes", 1<<20, "the size at which its ranges are saved")
 	cartHistory   = flag.Duration("carts.history", 0, "how much history it keeps")
 	cartTreeBytes = flag.Int64("carts.tree-bytes", statedb.DefaultTreeBytes, "the size at which a tree's runs go to a file")
 )

@@ -119,7 +119,7 @@ func (m *memtable) tail() []byte {
 }
 
 // A table from busyBytes up to maxKeptBytes is worth keeping when it is empty.
-const busyBytes, maxKeptBytes = 2 << 10, 512 << 10
+const busyBytes, maxKeptBytes = 2 << 10, 1 << 20
 
 // spareMemtables are empty, and no tree has them. A follower that audits one save in dozens needs tables only then.
 var spareMemtables = make(chan memtable, 8)
