@@ -126,7 +126,7 @@ func (m *Machine) nextSave() Save {
 func (s *Save) encode(meta *statedb.Meta, delta *statedb.Delta) *[]byte {
 	buffer := spareSaveBuffers.Get().(*[]byte)
 	encodedMeta := meta.Append((*buffer)[:0])
-	*buffer = delta.Append(encodedMeta)
+	*buffer = delta.Append(encodedMeta, meta.Format)
 	s.meta, s.delta = (*buffer)[:len(encodedMeta)], (*buffer)[len(encodedMeta):]
 	return buffer
 }

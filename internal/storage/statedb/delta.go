@@ -1,6 +1,11 @@
 package statedb
 
-import "github.com/larchkv/larch/internal/base/wire"
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/wire"
+)
 
 // A Delta is what has been put in a range's trees between two saves, packed as one run for each tree that has changed.
 //
@@ -36,13 +41,19 @@ func (r *Range) Pack() (d Delta) {
 	return d
 }
 
-// Append encodes a Delta that has yet to be saved.
-func (d *Delta) Append(b []byte) []byte {
+// Append encodes a Delta that has yet to be saved, for replicas of a range in some format to compare. Nobody decodes
+// it, so from format 11 on a hash of 128 bits stands for each run.
+func (d *Delta) Append(b []byte, format formats.Version) []byte {
 	b = wire.Int(wire.Int(b, d.freed), d.newIDBytes)
 	for t := range trees {
 		b = wire.Bool(b, len(d.layers[t]) > 0)
 		for _, l := range d.layers[t] {
-			b = wire.Bytes(l.append(b), l.Data())
+			if b = l.append(b); format < formats.V11 {
+				b = wire.Bytes(b, l.Data())
+				continue
+			}
+			hash := xxh3.Hash128(l.Data())
+			b = wire.Fixed(wire.Fixed(b, hash.Hi), hash.Lo)
 		}
 	}
 	return b

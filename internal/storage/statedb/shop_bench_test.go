@@ -80,7 +80,7 @@ func BenchmarkFortyMinutes(b *testing.B) {
 			meta := a.machine.Meta()
 			var delta statedb.Delta
 			packing.add(func() { delta = leader.Range(meta.Range.ID).Pack() })
-			encoded = delta.Append(encoded[:0])
+			encoded = delta.Append(encoded[:0], meta.Format)
 			shipped += float64(len(encoded))
 			leader.add(func() { check(b, leader.Range(meta.Range.ID).SaveDelta(meta, &delta)) })
 		}
