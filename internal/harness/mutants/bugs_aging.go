@@ -28,7 +28,7 @@ var _ = register([]bug{
 		{"storage/page/skip.go", "key[keep:]) >= 0", "key[keep:]) > 0"},
 	}},
 	{name: "level-ignores-tie", unit: "storage/sortedrun", edits: []edit{
-		{"storage/sortedrun/stack.go", " && s.members[l.from+middle].run.Extent().First <= string(key)", ""},
+		{"storage/sortedrun/stack.go", "if heads[place] != sought {", "if true {"},
 	}},
 	{name: "quiet-tree-keeps-segment", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/separation.go", "segment.number <= upTo", "segment.number == 0"},

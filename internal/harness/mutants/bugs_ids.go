@@ -10,7 +10,7 @@ var _ = register([]bug{
 		{"storage/statedb/excerpt.go", "} else if hidden {", "} else if hidden && false {"},
 	}},
 	{name: "skipped-run-uncovers-ended-hold", unit: "storage/statedb", edits: []edit{
-		{"storage/sortedrun/finder.go", "isOldest := s.level == len(s.Stack.levels)", "isOldest := true"},
+		{"storage/sortedrun/finder.go", "isOldest := s.level == len(s.Stack.levels)-1", "isOldest := true"},
 	}},
 	{name: "filters-crowd-out-indexes", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/load.go", "r.trees[IDs].markArchive()", "_ = r"},

@@ -6,8 +6,8 @@ var _ = register([]bug{
 		{"storage/statedb/state.go", "s.retired = append(s.retired, b.retired...)", "unref(b.retired)"},
 	}},
 	{name: "file-named-before-sync", edits: []edit{
-		{"storage/sortedrun/file.go", "f.file.Sync(), f.file.Close()", "f.file.Close()"},
-		{"storage/sortedrun/file.go", "vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})", "file"},
+		{"storage/sortedrun/file.go", "f.file.Sync(), f.close()", "f.close()"},
+		{"storage/sortedrun/file.go", "file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})", ""},
 	}},
 	{name: "folder-not-synced", edits: []edit{
 		{"storage/sortedrun/file.go", ", syncDir(f.folder.fs, f.folder.dir)", ""},

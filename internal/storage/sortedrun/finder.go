@@ -60,7 +60,7 @@ const (
 	// maxPrefetchFilters of a Stack are those of its runs in memory and of its small files.
 	maxPrefetchFilters = 8
 	// windowLevels is how many filters a search tests together.
-	windowLevels = 16
+	windowLevels = 8
 	// maxKeptValueBytes bounds the buffer that a Finder keeps for values.
 	maxKeptValueBytes = 256 << 10
 )
