@@ -13,7 +13,7 @@ var _ = register([]bug{
 		{"storage/sortedrun/finder.go", "isOldest := s.level == len(s.Stack.levels)-1", "isOldest := true"},
 	}},
 	{name: "filters-crowd-out-indexes", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/load.go", "r.trees[IDs].markArchive()", "_ = r"},
+		{"storage/statedb/load.go", "r.trees[IDs].markArchive(s.longMergeBytes())", "_ = r"},
 	}},
 	{name: "old-entry-gets-new-answers", unit: "statemachine/format8", edits: []edit{
 		{"statemachine/format8/stock.go", "result := oldRules(c, row,", "result := rules.WriteStock(c, row,"},

@@ -42,6 +42,9 @@ var _ = register([]bug{
 	{name: "token-answers-later-stamp", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/remembered.go", "stored.Tick < call.Stamp", "false"},
 	}},
+	{name: "odd-filter-is-folded", unit: "storage/sortedrun", edits: []edit{
+		{"storage/sortedrun/index.go", "if len(f)%16 != 0 {", "if f = f[:len(f)&^15]; false {"},
+	}},
 	{name: "locator-ignores-tie", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/finder.go", "if tied {", "if tied && false {"},
 	}},

@@ -40,6 +40,21 @@ func findAll(f *Folder, runs []*Run, keys []string) []Lookup {
 	return lookups
 }
 
+func TestAFoldedFilterAdmitsAllItsKeysWhateverItsSize(t *testing.T) {
+	for keys := int64(1); keys < 200; keys++ {
+		filter, probes := newFilter(nil, keys), make([]Probe, keys)
+		for i := range probes {
+			probes[i] = NewProbe(Hash(fmt.Append(nil, keys, i)))
+			filter.add(probes[i])
+		}
+		for len(filter) > 0 {
+			if filter = filter.folded(); slices.ContainsFunc(probes, func(p Probe) bool { return !filter.MayHold(p) }) {
+				t.Fatalf("a filter of %d keys has lost one, as it was folded to %d bytes", keys, len(filter))
+			}
+		}
+	}
+}
+
 func TestAFinderAgreesWithAMapWhereverThePagesAre(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	f := newFolder(t, Limits{Files: 3, Bytes: 40 << 10, Pool: bufferpool.New(1 << 20)})

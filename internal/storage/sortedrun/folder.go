@@ -203,7 +203,7 @@ func (f *Folder) closeFile(r *Run) {
 	}
 }
 
-// keepIndex returns a reader for a run's index, and keeps it likewise. It replaces one that has lost its filter.
+// keepIndex returns a reader for a run's index, and keeps it likewise. It replaces one whose filter has shrunk.
 func (f *Folder) keepIndex(r *Run, encoded []byte, withLocator bool) *reader {
 	rd := newReader(encoded)
 	if rd.encoded = encoded; withLocator {

@@ -31,6 +31,29 @@ func newFilter(old Filter, keys int64) Filter {
 	return f
 }
 
+// maxFolds is how often a filter is worth folding. It errs for one key in twenty after one fold, and for one in four
+// after two.
+const maxFolds = 2
+
+// foldable enlarges a filter that has no keys yet, so that it can be folded maxFolds times.
+func (f Filter) foldable() Filter {
+	const multipleBytes = 8 << maxFolds
+	return append(f, make([]byte, -len(f)&(multipleBytes-1))...)
+}
+
+// folded returns a filter of half the size that admits all the keys which f does. A key's word is chosen by the highest
+// bits of its hash, so each two neighbours become one. If f has an odd number of words, the result is empty.
+func (f Filter) folded() Filter {
+	if len(f)%16 != 0 {
+		return nil
+	}
+	half := make(Filter, len(f)/2)
+	for at := 0; at < len(half); at += 8 {
+		binary.LittleEndian.PutUint64(half[at:], binary.LittleEndian.Uint64(f[2*at:])|binary.LittleEndian.Uint64(f[2*at+8:]))
+	}
+	return half
+}
+
 // Probe is a key's Hash, and the bits that it has in any Filter.
 type Probe struct{ hash, mask uint64 }
 

@@ -4,9 +4,12 @@ import "slices"
 
 // indexCache decides which files have their indexes and filters in memory. Its folder's lock guards it.
 //
-// The filters of archives go before any index does: a look-up without a filter reads one page, but one without an index
-// must first wait for all of that. Among indexes, those of the files that are served come first, since callers wait for
-// them. The others have what is left for as long as they use it, and at least one part in othersShare.
+// The filters of archives give way before any index does: a look-up without a filter reads one page, but one without an
+// index must first wait for all of that. All those filters are folded once before any is folded again, and only then
+// dropped, since each step frees half as much as the last and lets far more look-ups through.
+//
+// Among indexes, those of the files that are served come first, since callers wait for them. The others have what is
+// left for as long as they use it, and at least one part in othersShare.
 type indexCache struct {
 	limit          int64
 	served, others indexes
@@ -20,7 +23,7 @@ const othersShare = 8
 // indexes is those of one kind of file.
 type indexes struct {
 	clock
-	filtered ring // the archives among them that have their filters
+	filtered [maxFolds + 1]ring // the archives among them that have filters, by their folds
 	bytes    int64
 }
 
@@ -33,22 +36,22 @@ func (c *indexCache) kindOf(r *Run) *indexes {
 	return &c.others
 }
 
-// roomForFilters is how many bytes of dropped filters may come back. It leaves some of the limit free, so that the next
+// roomForFilters is how many bytes of filters may come back. It leaves some of the limit free, so that the next
 // few files do not push them out again.
 func (c *indexCache) roomForFilters() int64 {
 	const freeShare = 16
 	return c.limit - c.limit/freeShare - c.bytes()
 }
 
-// add gives a run that has none a reader, which may lose its filter, and makes room for it.
+// add gives a run that has none a reader, whose filter may shrink, and makes room for it.
 func (c *indexCache) add(r *Run, rd *reader) {
 	for c.bytes()+rd.bytes > c.limit {
 		othersBytes := c.others.bytes
 		if !r.served.Load() {
 			othersBytes += rd.bytes
 		}
-		if outranksOthers := r.served.Load() && len(c.others.filtered.runs) > 0; r.hasSpareFilter(rd) && !outranksOthers {
-			rd = rd.withoutFilter()
+		if other := c.leastFolded(); r.hasSpareFilter(rd) && (other == nil || other.reader.Load().folds >= rd.folds) {
+			rd = rd.withSmallerFilter()
 		} else if !c.shrink(othersBytes) {
 			break
 		}
@@ -63,15 +66,24 @@ func (c *indexCache) setLimit(bytes int64) {
 
 func (r *Run) hasSpareFilter(rd *reader) bool { return r.archive.Load() && len(rd.filter) > 0 }
 
-// shrink evicts one filter or index, and reports whether there was any. The files that are not served count as having
-// othersBytes.
-func (c *indexCache) shrink(othersBytes int64) bool {
-	for _, kind := range [...]*indexes{&c.others, &c.served} {
-		if len(kind.filtered.runs) > 0 {
-			r := kind.filtered.runs[0]
-			c.set(r, r.reader.Load().withoutFilter())
-			return true
+// leastFolded returns the archive whose filter should shrink next, or nil if none has one.
+func (c *indexCache) leastFolded() *Run {
+	for folds := range maxFolds + 1 {
+		for _, kind := range [...]*indexes{&c.others, &c.served} {
+			if runs := kind.filtered[folds].runs; len(runs) > 0 {
+				return runs[0]
+			}
 		}
+	}
+	return nil
+}
+
+// shrink makes one filter smaller or evicts one index, and reports whether there was any. The files that are not served
+// count as having othersBytes.
+func (c *indexCache) shrink(othersBytes int64) bool {
+	if r := c.leastFolded(); r != nil {
+		c.set(r, r.reader.Load().withSmallerFilter())
+		return true
 	}
 	loser := &c.served
 	if othersHaveEnough := othersBytes > c.limit/othersShare; c.served.bytes == 0 || othersHaveEnough && c.others.bytes > 0 {
@@ -114,14 +126,14 @@ func (x *indexes) add(r *Run) {
 	if rd := r.reader.Load(); rd != nil {
 		x.clock.add(r)
 		if x.bytes += rd.bytes; r.hasSpareFilter(rd) {
-			x.filtered.add(r)
+			x.filtered[rd.folds].add(r)
 		}
 	}
 }
 
 func (x *indexes) remove(r *Run) {
 	if x.clock.remove(r) {
-		x.filtered.remove(r)
+		x.filtered[min(r.reader.Load().folds, maxFolds)].remove(r)
 		x.bytes -= r.reader.Load().bytes
 	}
 }

@@ -84,8 +84,8 @@ type Extent struct{ First, Last string }
 // Extent returns that of a run in a file, or nil if its index has never been in memory. It does not wait.
 func (r *Run) Extent() *Extent { return r.extent.Load() }
 
-// MarkArchive says that a run is large, and seldom has the key that is sought. Its filter is then the first thing to go
-// when the folder is short of memory. Without a filter, a look-up of a key that the run lacks reads a page.
+// MarkArchive says that a run is large, and seldom has the key that is sought. Its filter is then the first thing to
+// shrink when the folder is short of memory, and more look-ups of keys that the run lacks will read a page.
 func (r *Run) MarkArchive() { r.archive.Store(true) }
 
 // reader is what a run has in memory.
@@ -100,7 +100,8 @@ type reader struct {
 
 	used            atomic.Bool // since the folder last asked
 	bytes           int64       // of the index, with its locator, and the filter if it has one
-	lostFilterBytes int64       // the size of a filter that the file has, and the reader has not
+	lostFilterBytes int64       // by how much the file's filter is larger than the reader's
+	folds           int         // how often the filter has been made smaller
 }
 
 func newReader(encodedIndex []byte) *reader {
@@ -110,12 +111,16 @@ func newReader(encodedIndex []byte) *reader {
 	return rd
 }
 
-// withoutFilter returns a reader of the same file that does not keep rd's encoded index in memory.
-func (rd *reader) withoutFilter() *reader {
+// withSmallerFilter returns a reader of the same file whose filter has been folded, or else dropped. It does not keep
+// rd's encoded index in memory.
+func (rd *reader) withSmallerFilter() *reader {
 	x := rd.index
-	x.filter = nil
-	smaller := newReader(x.append(make([]byte, 0, int(rd.bytes)-len(rd.filter)-rd.pages()*locatorBytesPerPage)))
-	smaller.lostFilterBytes = int64(len(rd.filter))
+	if x.filter = nil; rd.folds < maxFolds {
+		x.filter = rd.filter.folded()
+	}
+	lostBytes := len(rd.filter) - len(x.filter)
+	smaller := newReader(x.append(make([]byte, 0, int(rd.bytes)-lostBytes-rd.pages()*locatorBytesPerPage)))
+	smaller.folds, smaller.lostFilterBytes = rd.folds+1, rd.lostFilterBytes+int64(lostBytes)
 	smaller.locator.Store(rd.locator.Load())
 	return smaller
 }

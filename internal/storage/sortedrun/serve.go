@@ -22,7 +22,7 @@ type Use struct {
 }
 
 // SetUses says in which files keys are now looked up. Only those have pages in the buffer pool. It passes needsWarming
-// the place of each file that was not served until now, or whose filter was dropped and would now fit.
+// the place of each file that was not served until now, or whose filter has shrunk and would now fit whole.
 func (f *Folder) SetUses(uses []Use, needsWarming func(place int)) {
 	var closing []*bufferpool.Table
 	f.mu.Lock()
@@ -114,7 +114,7 @@ func (r *Run) WarmIndex(class bufferpool.Class) {
 	r.admitPages(class)
 }
 
-// hasRoomForFilter reports whether a reader has lost its filter, and could have it back.
+// hasRoomForFilter reports whether a reader has lost some of its filter, and could have that back.
 func (f *Folder) hasRoomForFilter(rd *reader) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -30,8 +30,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Writer struct {
 	// Archive, if it is set before the first pair, gives the run larger pages, and marks it: see Run.MarkArchive.
 	Archive bool
-	// LargePages gives it those pages alone.
-	LargePages bool
 
 	summary Summary
 	filter  Filter
@@ -114,7 +112,7 @@ func (w *Writer) pageBytes() int {
 	switch {
 	case w.builder.Layout == page.Changes:
 		return changesPageBytes
-	case w.Archive, w.LargePages:
+	case w.Archive:
 		return archivePageBytes
 	}
 	return pageBytes
@@ -125,6 +123,9 @@ func (w *Writer) makeRoom(key, value []byte) {
 	switch size := len(w.buffer) - w.start; {
 	case w.summary.Pairs == 0:
 		w.first, w.wanted = append(w.first, key...), w.pageBytes()
+		if w.Archive {
+			w.filter = w.filter.foldable()
+		}
 	case size >= w.wanted && size >= leastPagePairs*len(key) && w.pairs >= leastPagePairs, size+len(value) >= maxPageBytes:
 		w.separators = wire.Bytes(w.separators, key[:page.Shared(key, w.builder.Key())+1])
 		w.endPage()

@@ -126,7 +126,7 @@ func (r *Range) newMerge(t Tree, n int) *merge {
 	m.output = newOutput(t, m.whole, in.pairs)
 	m.fileBytes = fileBytes
 	if t == IDs && in.bytes > r.store.longMergeBytes() { // nearly all of which are too old for anybody to ask about
-		m.largePages, m.writer.LargePages = true, true
+		m.archive, m.writer.Archive = true, true
 	}
 	return m
 }

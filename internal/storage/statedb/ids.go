@@ -31,11 +31,13 @@ func (r *Range) BytesPerID() int64 {
 }
 
 // markArchive does for a tree of IDs that has been loaded what its output did when it was written.
-func (t *tree) markArchive() {
-	layers := t.current()
-	for i := range layers {
-		if sameRun(&layers[i], &layers[len(layers)-1]) {
-			layers[i].MarkArchive()
+func (t *tree) markArchive(longMergeBytes int64) {
+	for layers := t.current(); len(layers) > 0; layers = layers[runLength(layers):] {
+		run := layers[:runLength(layers)]
+		if isArchive := len(run) == len(layers) || sum(run).bytes > longMergeBytes; isArchive && run[0].InFile() {
+			for i := range run {
+				run[i].MarkArchive()
+			}
 		}
 	}
 }

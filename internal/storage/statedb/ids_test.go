@@ -80,7 +80,12 @@ func TestTheOldestIDsKeepTheirFiltersOnlyAsFarAsMemoryAllows(t *testing.T) {
 	for _, c := range []struct {
 		memory                int64
 		leastReads, mostReads int
-	}{{1 << 20, 0, lookUps / 20}, {140 << 10, lookUps / 4, lookUps * 3 / 4}, {40 << 10, lookUps * 3 / 4, lookUps}} {
+	}{
+		{1 << 20, 0, lookUps / 50},
+		{140 << 10, lookUps / 50, lookUps / 12}, // they are folded once
+		{90 << 10, lookUps / 12, lookUps / 3},   // twice
+		{40 << 10, lookUps * 3 / 4, lookUps},
+	} {
 		d := newDayOfIDs(t, ids, c.memory)
 		for _, when := range []string{"as written", "after a restart"} {
 			if found, _ := d.count(0, lookUps, 0); found != lookUps {
@@ -99,6 +104,18 @@ func TestTheOldestIDsKeepTheirFiltersOnlyAsFarAsMemoryAllows(t *testing.T) {
 			}
 			d.mount(d.disk.Copy(), c.memory)
 		}
+	}
+}
+
+func TestFiltersComeBackWholeWhenTheIndexesHaveRoomAgain(t *testing.T) {
+	const ids, lookUps = 100_000, 1000
+	d := newDayOfIDs(t, ids, 40<<10)
+	_, before := d.count(ids, ids+lookUps, 0)
+	d.cfg.IndexBytes = 1 << 20
+	must(t, d.Sweep())
+	warm(d.Store)
+	if _, after := d.count(ids, ids+lookUps, 0); before < lookUps/2 || after > lookUps/50 {
+		t.Errorf("new ids took %d reads while memory was short, and %d afterwards", before, after)
 	}
 }
 

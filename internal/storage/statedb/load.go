@@ -167,7 +167,7 @@ func (s *Store) loadFiles() error {
 		r.Unref()
 	}
 	for _, r := range s.ranges {
-		r.trees[IDs].markArchive()
+		r.trees[IDs].markArchive(s.longMergeBytes())
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type output struct {
 	claim  *room.Claim // on which the file draws, if any
 	keys   int64       // that the writer's filter suits, if it has one
 
-	archive, largePages bool // see sortedrun.Writer
+	archive bool // see sortedrun.Writer
 
 	fileBytes int64   // at which a file ends and the next begins, or zero
 	files     []layer // those that have ended
@@ -64,7 +64,7 @@ func (t Tree) layout() page.Layout {
 func (o *output) beginFile() {
 	o.writer, o.added, o.tickBytes, o.latest = sortedrun.NewWriter(o.tree.layout(), o.keys), 0, 0, 0
 	o.times, o.ticks = sample[time.Duration]{}, sample[ticks.Tick]{}
-	o.writer.Archive, o.writer.LargePages = o.archive, o.largePages
+	o.writer.Archive = o.archive
 }
 
 func (o *output) add(key, value []byte) {
