@@ -104,7 +104,8 @@ func (a *Lookahead) followWithSettling(m *Machine, key string) (row rules.Row) {
 		return err
 	})
 	if row.Indexed && row.Due < m.runningClock() {
-		a.trees.FollowWithScan(m.trees, statedb.ExpiryBounds(key, row.Due), row.Due)
+		a.trees.FollowWithScan(m.trees, statedb.ExpiryBounds(&a.name, key, row.Due), row.Due)
+		a.name = a.name[:0]
 	}
 	return row
 }

@@ -92,7 +92,7 @@ func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
 		from, row.Held = calendar.Round(clock), row.Pinned // the first expiry that has not passed
 	}
 	row.Due = 0
-	err := x.trees.ScanSince(statedb.ExpiryBounds(key, from), from, func(_, value []byte) bool {
+	err := x.trees.ScanSince(statedb.ExpiryBounds(&x.name, key, from), from, func(_, value []byte) bool {
 		expiry, quantity := readQuantity(value)
 		if expiry < clock {
 			row.Held -= quantity
@@ -113,7 +113,8 @@ func (x *Index) ExpiresBefore(key string, row rules.Row, t time.Duration) (expir
 	if expires = row.Expiring() > 0 && row.Due < t; !expires || !row.Indexed {
 		return expires, nil
 	}
-	err = x.trees.ScanSince(statedb.ExpiryBounds(key, row.Due), row.Due, func(_, value []byte) bool { // Due may be too early
+	fromDue := statedb.ExpiryBounds(&x.name, key, row.Due) // which may be too early
+	err = x.trees.ScanSince(fromDue, row.Due, func(_, value []byte) bool {
 		expiry, _ := readQuantity(value)
 		expires = expiry < t
 		return false

@@ -74,7 +74,7 @@ func (r *Range) Changes(span keyspace.Span, from, after command.LogicalTime) *Ch
 	}
 	// A memtable is in order of time. If the runs have the sealed changes too, the merge gives each once.
 	for _, m := range r.memtables(History) {
-		recent := *m
+		recent := memtable{buffer: m.buffer, pairs: m.pairs}
 		isLater := func(i int) bool { return timeOfChange(recent.key(recent.pairs[i])) > from }
 		recent.pairs = recent.pairs[sort.Search(len(recent.pairs), isLater):]
 		c.runs = append(c.runs, runsOf(recent.asLayer(History, c.bounds))...)

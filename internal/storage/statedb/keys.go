@@ -172,8 +172,9 @@ func IDBounds(key, after string) Bounds {
 	return Bounds{Name(nil, key, after+"\x00"), beginName(nil, key, idName+1)}
 }
 
-// ExpiryBounds covers a key's ExpiryNames from a whole millisecond on.
-func ExpiryBounds(key string, from time.Duration) Bounds {
-	lower := ExpiryName(make([]byte, 0, 2*len(key)+16), key, from) // with room for both
-	return Bounds{slices.Clip(lower), beginName(lower[len(lower):], key, expiryName+1)}
+// ExpiryBounds covers a key's ExpiryNames from a whole millisecond on. The bounds lie in scratch, which it may grow.
+func ExpiryBounds(scratch *[]byte, key string, from time.Duration) Bounds {
+	lower := ExpiryName((*scratch)[:0], key, from)
+	*scratch = beginName(lower, key, expiryName+1)
+	return Bounds{slices.Clip(lower), (*scratch)[len(lower):]}
 }

@@ -17,6 +17,8 @@ type memtable struct {
 
 	// lowest and highest are the places of the extreme keys among the first spanned pairs. Only scans keep them up.
 	spanned, lowest, highest int
+	// stemHashes has one for each of the first pairs. Only scans of a single stem keep them up.
+	stemHashes []uint16
 
 	expectBytes, expectPairs int // about the most that recent saves had
 }
@@ -165,7 +167,7 @@ func (m *memtable) giveUpMemory() {
 		default:
 		}
 	}
-	m.buffer, m.pairs, m.slots = nil, nil, nil
+	m.buffer, m.pairs, m.slots, m.stemHashes = nil, nil, nil, nil
 }
 
 // extend adds a pair whose key is new, and will never be looked up. Its value begins at an offset in the buffer.
@@ -238,7 +240,7 @@ func (m *memtable) reset() {
 	if m.expectBytes < busyBytes || cap(m.buffer) > min(4*m.expectBytes, maxKeptBytes) {
 		m.giveUpMemory()
 	} else {
-		m.buffer, m.pairs = m.buffer[:0], m.pairs[:0]
+		m.buffer, m.pairs, m.stemHashes = m.buffer[:0], m.pairs[:0], m.stemHashes[:0]
 		clear(m.slots)
 	}
 }

@@ -293,8 +293,13 @@ func choose(wasteful []candidate, quota int64) (chosen, putOff []candidate) {
 		}
 	}
 	growth := func(c candidate) int64 {
-		own := slices.DeleteFunc(slices.Clone(c.files), func(l layer) bool { return sharers[l.Number] > 1 })
-		return max(0, c.needed-c.journalBytes-sum(own).bytes)
+		freed := c.journalBytes
+		for i := range c.files {
+			if l := &c.files[i]; sharers[l.Number] <= 1 {
+				freed += l.Bytes
+			}
+		}
+		return max(0, c.needed-freed)
 	}
 	for _, c := range wasteful {
 		familyGrowth[c.family()] += growth(c)

@@ -27,7 +27,14 @@ const leastRadixPairs = 48
 func (s *sorter) sort(m *memtable, b Bounds) []place {
 	s.places = s.places[:0]
 	unbounded := len(b.Lower)+len(b.Upper) == 0
+	stem, ofOneStem := b.stemHash()
+	if ofOneStem {
+		m.hashStems()
+	}
 	for i, p := range m.pairs {
+		if ofOneStem && m.stemHashes[i] != stem {
+			continue
+		}
 		if unbounded || b.contain(m.key(p)) {
 			s.places = append(s.places, place{pair: uint32(i)})
 		}

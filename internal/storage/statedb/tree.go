@@ -173,8 +173,16 @@ func runLength(layers []layer) (n int) {
 
 func sameRun(a, b *layer) bool { return a.InFile() && b.InFile() && a.lastSave == b.lastSave }
 
+// filesOf returns the layers that are in files. Like the layers of a tree, the result must not be changed.
 func filesOf(layers []layer) []layer {
-	return slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return !l.InFile() })
+	for len(layers) > 0 && !layers[0].InFile() {
+		layers = layers[1:]
+	}
+	inMemory := func(l layer) bool { return !l.InFile() }
+	if !slices.ContainsFunc(layers, inMemory) {
+		return layers
+	}
+	return slices.DeleteFunc(slices.Clone(layers), inMemory)
 }
 
 func runsOf(layers []layer) []*sortedrun.Run {
