@@ -41,6 +41,7 @@ var (
 	cartSeconds   = flag.Int("carts.seconds", 600, "how long its shop trades; the last third is measured")
 	cartSaveBytes = flag.Int("carts.save-bytes", 1<<20, "the size at which its ranges are saved")
 	cartHistory   = flag.Duration("carts.history", 0, "how much history it keeps")
+	cartOldNames  = flag.Int("carts.old-names", 0, "the names that each store begins with; a day leaves 20 million")
 	cartTreeBytes = flag.Int64("carts.tree-bytes", statedb.DefaultTreeBytes, "the size at which a tree's runs go to a file")
 )
 
@@ -106,6 +107,8 @@ func BenchmarkCarts(b *testing.B) {
 	b.ReportMetric(float64(n.fs.runBytes.Load())/carts, "written-B")
 	b.ReportMetric(float64(n.store.IndexBytes()>>20), "index-MiB")
 	for t, name := range []string{"rows", "ids", "carts"} {
+		bytes, _ := n.store.Range(keyspace.FirstRange).Shape(statedb.Tree(t))
+		b.ReportMetric(float64(bytes>>20), name+"-MiB/store")
 		b.ReportMetric(runs[t], name+"-runs")
 	}
 }
@@ -215,7 +218,7 @@ func newCartShop(b *testing.B, env *apply.Env, number int) *cartShop {
 	meta := statedb.Meta{Range: keyspace.Initial(id, nil), Applied: statedb.InitialApplied, Format: formats.Latest}
 	staging := env.Store.Stage(meta)
 	const rowsPerChunk = 10_000
-	var key, value, rows, chunk []byte
+	var key, value, rows []byte
 	for first := 0; first < storeProducts; first += rowsPerChunk {
 		var builder page.Builder
 		for product := first; product < first+rowsPerChunk; product++ {
@@ -223,12 +226,10 @@ func newCartShop(b *testing.B, env *apply.Env, number int) *cartShop {
 			value = rules.Row{Kind: rules.Stock, Count: int64(100 + product*7919%900)}.Append(value[:0])
 			rows = builder.Append(rows, key, value)
 		}
-		chunk, rows = wire.Bytes(wire.Int(chunk[:0], storeProducts), rows), rows[:0]
-		for range statedb.History { // the other trees are empty
-			chunk = wire.Bytes(wire.Int(chunk, 0), "")
-		}
-		check(b, staging.Add(chunk, first+rowsPerChunk == storeProducts))
+		stage(b, staging, statedb.Rows, storeProducts, rows, false)
+		rows = rows[:0]
 	}
+	s.stageOldNames(b, staging)
 	check(b, staging.Install())
 	var err error
 	s.machine, err = apply.Open(env, meta)
@@ -239,6 +240,45 @@ func newCartShop(b *testing.B, env *apply.Env, number int) *cartShop {
 		s.schedule(1, s.keyOfRank(rank), command.Command{Op: command.StockAdd, ID: s.newID(), N: 500_000})
 	}
 	return s
+}
+
+// stage adds a page of a tree that has so many pairs in all.
+func stage(b *testing.B, staging *statedb.Staging, tree statedb.Tree, pairs int, data []byte, isLast bool) {
+	var chunk []byte
+	for t := range statedb.History + 1 {
+		if t == tree {
+			chunk = wire.Bytes(wire.Int(chunk, int64(pairs)), data)
+		} else {
+			chunk = wire.Bytes(wire.Int(chunk, 0), "")
+		}
+	}
+	check(b, staging.Add(chunk, isLast))
+}
+
+// stageOldNames ends a staging with the names of ended carts, and the ids of other writes, of the sizes that they have.
+func (s *cartShop) stageOldNames(b *testing.B, staging *statedb.Staging) {
+	const sortedAlphabet = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz"
+	const cartBytes, outcomeBytes, namesPerChunk = 60, 5, 10_000
+	var builder page.Builder
+	var data []byte
+	carts := *cartOldNames * 55 / 100
+	for i := range *cartOldNames {
+		if i%namesPerChunk == 0 {
+			stage(b, staging, statedb.IDs, *cartOldNames, data, false)
+			builder, data = page.Builder{Layout: page.Names}, data[:0]
+		}
+		value, id := statedb.AppendTimestamp(nil, time.Second), []byte(s.newID())
+		if i >= carts {
+			name := statedb.Name(nil, s.key((i-carts)*storeProducts/(*cartOldNames-carts)), string(id))
+			data = builder.Append(data, name, append(value, make([]byte, outcomeBytes)...))
+			continue
+		}
+		for place := range 5 {
+			id[place] = sortedAlphabet[i<<30/carts>>(24-6*place)&63]
+		}
+		data = builder.Append(data, statedb.CartName(nil, s.prefix+"cart/"+string(id)), append(value, make([]byte, cartBytes)...))
+	}
+	stage(b, staging, statedb.IDs, *cartOldNames, data, true)
 }
 
 func appendDigits(b []byte, number, digits int) []byte {
