@@ -56,6 +56,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		printNodes(s.Nodes)
 		fmt.Fprintf(stdout, "\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
 			s.Live(), plural(len(s.Nodes), "node"), plural(s.Ranges, "range"), s.Unavailable, s.UnderReplicated)
+		printHistory(s.History)
 		if s.Resizing > 0 {
 			fmt.Fprintf(stdout, "Each range is to have %s: done for %d, with %d to go.\n",
 				plural(s.Replicas, "replica"), s.Ranges-s.Resizing, s.Resizing)
@@ -79,14 +80,26 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	})
 }
 
+func printHistory(h *adminclient.History) {
+	switch {
+	case h == nil:
+	case h.Window == 0:
+		fmt.Fprintln(stdout, "The history is off.")
+	default:
+		fmt.Fprintf(stdout, "The history reaches back %v of its window of %v, and takes up to %s on a node.\n",
+			h.Kept, h.Window, byteSize(h.MostBytes))
+	}
+}
+
 func printNodes(nodes []adminclient.NodeStatus) {
-	t := newTable("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY", "FORMAT", "BUILD")
+	t := newTable("NODE", "ADDRESS", "REGION", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY", "FORMAT", "BUILD")
 	for _, n := range nodes {
+		region, zone := cmp.Or(n.Region, "-"), cmp.Or(n.Zone, "-")
 		if !n.Live {
-			t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), "DOWN", "-", "-", "-", "-", "-", "-", "-")
+			t.row(nodeName(n.ID), n.Addr, region, zone, "DOWN", "-", "-", "-", "-", "-", "-", "-")
 			continue
 		}
-		t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Replicas, n.Leaders,
+		t.row(nodeName(n.ID), n.Addr, region, zone, n.State, n.Replicas, n.Leaders,
 			byteSize(n.LogBytes), byteSize(n.StateBytes), byteSize(n.MemoryBytes), n.Format, n.Build)
 	}
 	t.flush()

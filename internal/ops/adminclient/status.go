@@ -21,7 +21,8 @@ const furtherLooks = 4
 type Status struct {
 	Cluster         string        `json:"cluster"`
 	IDWindow        time.Duration `json:"id_window_ns"`
-	Format          int           `json:"format"` // which larch upgrade finalize raises
+	History         *History      `json:"history"` // nil if no node reports it
+	Format          int           `json:"format"`  // which larch upgrade finalize raises
 	Nodes           []NodeStatus  `json:"nodes"`
 	Ranges          int           `json:"ranges"`
 	Replicas        int           `json:"replicas"`    // that each range should have
@@ -40,12 +41,13 @@ type Status struct {
 
 // NodeStatus is a node in a Status. Of one that is not live, only the directory's entry is known.
 type NodeStatus struct {
-	ID    keyspace.NodeID `json:"id"`
-	Addr  string          `json:"addr"`
-	Zone  string          `json:"zone"`
-	State string          `json:"state"`
-	Live  bool            `json:"live"`
-	Note  string          `json:"note,omitempty"` // what is wrong with it
+	ID     keyspace.NodeID `json:"id"`
+	Addr   string          `json:"addr"`
+	Region string          `json:"region"`
+	Zone   string          `json:"zone"`
+	State  string          `json:"state"`
+	Live   bool            `json:"live"`
+	Note   string          `json:"note,omitempty"` // what is wrong with it
 
 	Build         string  `json:"build"`  // as larch version prints it
 	Format        int     `json:"format"` // the newest that the build speaks
@@ -55,7 +57,8 @@ type NodeStatus struct {
 	Leaders       int     `json:"leaders"`
 	LogBytes      int64   `json:"log_bytes"`
 	StateBytes    int64   `json:"state_bytes"`
-	IDBytes       int64   `json:"id_bytes"` // of StateBytes
+	IDBytes       int64   `json:"id_bytes"`      // of StateBytes
+	HistoryBytes  int64   `json:"history_bytes"` // likewise
 	DiskFreeBytes int64   `json:"disk_free_bytes"`
 	CPUSeconds    float64 `json:"cpu_seconds"`  // since the process started
 	MemoryBytes   int64   `json:"memory_bytes"` // resident
@@ -174,6 +177,7 @@ func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), IDWindow: r.window, Troubled: []Trouble{}, Problems: r.problems(views)}
 	upgrade := r.upgrade()
 	s.Format, s.Warnings = upgrade.active.Number(), append(r.warnings(), upgrade.warnings()...)
+	s.History, s.Warnings = r.history(), append(s.Warnings, r.historyWarnings()...)
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		s.Nodes = append(s.Nodes, r.nodeStatus(id))
 	}
@@ -204,7 +208,7 @@ func count(b bool) int {
 
 func (r *roster) nodeStatus(id uint32) NodeStatus {
 	entry, summary := r.nodes[id], r.present[id]
-	n := NodeStatus{ID: keyspace.NodeID(id), Addr: entry.Addr, Zone: entry.Zone, State: entry.State}
+	n := NodeStatus{ID: keyspace.NodeID(id), Addr: entry.Addr, Region: entry.Region, Zone: entry.Zone, State: entry.State}
 	if summary == nil {
 		n.Note = r.absent[id].Error()
 		return n
@@ -214,6 +218,7 @@ func (r *roster) nodeStatus(id uint32) NodeStatus {
 	n.Leaders = len(summary.Led) - count(slices.Contains(summary.Led, uint64(keyspace.DirectoryRange)))
 	n.LogBytes, n.StateBytes, n.DiskFreeBytes = summary.LogBytes, summary.StateBytes, summary.DiskFreeBytes
 	n.CPUSeconds, n.MemoryBytes, n.IDBytes = summary.CpuSeconds, summary.MemoryBytes, summary.IdBytes
+	n.HistoryBytes = summary.GetHistory().GetBytes()
 	switch {
 	case summary.Stalled:
 		n.Note = "its disk has stalled"

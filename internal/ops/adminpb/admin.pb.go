@@ -612,6 +612,7 @@ type Profile struct {
 	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would bootstrap a cluster with
 	Past          []byte                 `protobuf:"bytes,11,opt,name=past,proto3" json:"past,omitempty"`                                 // in package directory's encoding
 	Format        uint64                 `protobuf:"varint,12,opt,name=format,proto3" json:"format,omitempty"`                            // of what it says to other nodes; zero if that is 6 or older
+	Region        string                 `protobuf:"bytes,13,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +722,13 @@ func (x *Profile) GetFormat() uint64 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *Profile) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 type Identity struct {
@@ -1305,6 +1313,7 @@ type Node struct {
 	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	Region        string                 `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1363,6 +1372,13 @@ func (x *Node) GetZone() string {
 func (x *Node) GetState() string {
 	if x != nil {
 		return x.State
+	}
+	return ""
+}
+
+func (x *Node) GetRegion() string {
+	if x != nil {
+		return x.Region
 	}
 	return ""
 }
@@ -1606,6 +1622,7 @@ type Summary struct {
 	HasRules       bool                   `protobuf:"varint,60,opt,name=has_rules,json=hasRules,proto3" json:"has_rules,omitempty"`
 	Rearranging    uint32                 `protobuf:"varint,61,opt,name=rearranging,proto3" json:"rearranging,omitempty"`                      // how many of the ranges that it leads are not known to have the bounds that the rules ask for
 	RuleObstacle   string                 `protobuf:"bytes,62,opt,name=rule_obstacle,json=ruleObstacle,proto3" json:"rule_obstacle,omitempty"` // why one of those could not be split or merged at the last attempt
+	History        *History               `protobuf:"bytes,63,opt,name=history,proto3" json:"history,omitempty"`                               // absent before format 11
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1815,6 +1832,82 @@ func (x *Summary) GetRuleObstacle() string {
 	return ""
 }
 
+func (x *Summary) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// History is how much history a node keeps.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`                       // of state_bytes
+	WindowNs      int64                  `protobuf:"varint,2,opt,name=window_ns,json=windowNs,proto3" json:"window_ns,omitempty"` // the cluster's setting
+	RoomNs        int64                  `protobuf:"varint,3,opt,name=room_ns,json=roomNs,proto3" json:"room_ns,omitempty"`       // the part of that for which the node itself has room
+	KeptNs        int64                  `protobuf:"varint,4,opt,name=kept_ns,json=keptNs,proto3" json:"kept_ns,omitempty"`       // how far back the history is complete in every range that the node leads
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *History) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *History) GetWindowNs() int64 {
+	if x != nil {
+		return x.WindowNs
+	}
+	return 0
+}
+
+func (x *History) GetRoomNs() int64 {
+	if x != nil {
+		return x.RoomNs
+	}
+	return 0
+}
+
+func (x *History) GetKeptNs() int64 {
+	if x != nil {
+		return x.KeptNs
+	}
+	return 0
+}
+
 // Build is what a node runs, and how far it has come with an upgrade. The versions are package formats's.
 type Build struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1830,7 +1923,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1935,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1948,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Build) GetName() string {
@@ -1909,7 +2002,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2014,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2027,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FinalizeRequest) GetVersion() uint32 {
@@ -1955,7 +2048,7 @@ type IDForecast struct {
 
 func (x *IDForecast) Reset() {
 	*x = IDForecast{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2060,7 @@ func (x *IDForecast) String() string {
 func (*IDForecast) ProtoMessage() {}
 
 func (x *IDForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2073,7 @@ func (x *IDForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDForecast.ProtoReflect.Descriptor instead.
 func (*IDForecast) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IDForecast) GetFullInNs() int64 {
@@ -2009,7 +2102,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2114,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2127,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Problem) GetWhy() string {
@@ -2072,7 +2165,7 @@ type ReplicaFilter struct {
 
 func (x *ReplicaFilter) Reset() {
 	*x = ReplicaFilter{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2177,7 @@ func (x *ReplicaFilter) String() string {
 func (*ReplicaFilter) ProtoMessage() {}
 
 func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2190,7 @@ func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFilter.ProtoReflect.Descriptor instead.
 func (*ReplicaFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaFilter) GetAll() bool {
@@ -2145,7 +2238,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2250,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2263,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaList) GetReplicas() []*Replica {
@@ -2214,7 +2307,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2319,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2332,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Replica) GetRange() *Range {
@@ -2391,7 +2484,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2496,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2509,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TrafficReport) GetRefused() float32 {
@@ -2472,7 +2565,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2577,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2590,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -2533,7 +2626,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2638,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2651,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Bucket) GetStage() string {
@@ -2592,7 +2685,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2697,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2710,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SplitRequest) GetKeys() [][]byte {
@@ -2643,7 +2736,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2748,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2761,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SplitReply) GetErrors() []string {
@@ -2690,7 +2783,7 @@ type CartAuditRequest struct {
 
 func (x *CartAuditRequest) Reset() {
 	*x = CartAuditRequest{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2795,7 @@ func (x *CartAuditRequest) String() string {
 func (*CartAuditRequest) ProtoMessage() {}
 
 func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2808,7 @@ func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditRequest.ProtoReflect.Descriptor instead.
 func (*CartAuditRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CartAuditRequest) GetStart() []byte {
@@ -2760,7 +2853,7 @@ type CartAuditReply struct {
 
 func (x *CartAuditReply) Reset() {
 	*x = CartAuditReply{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2865,7 @@ func (x *CartAuditReply) String() string {
 func (*CartAuditReply) ProtoMessage() {}
 
 func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2878,7 @@ func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditReply.ProtoReflect.Descriptor instead.
 func (*CartAuditReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CartAuditReply) GetLines() int64 {
@@ -2839,7 +2932,7 @@ type CartMendRequest struct {
 
 func (x *CartMendRequest) Reset() {
 	*x = CartMendRequest{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2944,7 @@ func (x *CartMendRequest) String() string {
 func (*CartMendRequest) ProtoMessage() {}
 
 func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2957,7 @@ func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartMendRequest.ProtoReflect.Descriptor instead.
 func (*CartMendRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CartMendRequest) GetDifferences() []*CartDifference {
@@ -2890,7 +2983,7 @@ type CartDifference struct {
 
 func (x *CartDifference) Reset() {
 	*x = CartDifference{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2995,7 @@ func (x *CartDifference) String() string {
 func (*CartDifference) ProtoMessage() {}
 
 func (x *CartDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +3008,7 @@ func (x *CartDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
 func (*CartDifference) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CartDifference) GetCart() []byte {
@@ -2976,7 +3069,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2988,7 +3081,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3001,7 +3094,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -3020,7 +3113,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3125,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3138,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -3068,7 +3161,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3173,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3186,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Verdict) GetError() string {
@@ -3143,7 +3236,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3248,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3261,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Part) GetWhole() uint64 {
@@ -3202,7 +3295,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3307,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3320,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReportRequest) GetInParts() bool {
@@ -3256,7 +3349,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3361,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3374,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecoveryReport) GetReport() []byte {
@@ -3323,7 +3416,7 @@ type RecoveryOrder struct {
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3428,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3441,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecoveryOrder) GetOrder() []byte {
@@ -3383,7 +3476,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3395,7 +3488,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3408,7 +3501,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -3441,7 +3534,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3546,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3559,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -3485,7 +3578,7 @@ type SettingFilter struct {
 
 func (x *SettingFilter) Reset() {
 	*x = SettingFilter{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3590,7 @@ func (x *SettingFilter) String() string {
 func (*SettingFilter) ProtoMessage() {}
 
 func (x *SettingFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3603,7 @@ func (x *SettingFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
 func (*SettingFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SettingFilter) GetName() string {
@@ -3529,7 +3622,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3634,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3647,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -3578,7 +3671,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3683,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3696,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Setting) GetName() string {
@@ -3652,7 +3745,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3757,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3770,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SettingChange) GetName() string {
@@ -3715,7 +3808,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3820,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3833,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RuleChange) GetPrefix() []byte {
@@ -3794,7 +3887,7 @@ type RuleChangeReply struct {
 
 func (x *RuleChangeReply) Reset() {
 	*x = RuleChangeReply{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3899,7 @@ func (x *RuleChangeReply) String() string {
 func (*RuleChangeReply) ProtoMessage() {}
 
 func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3912,7 @@ func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChangeReply.ProtoReflect.Descriptor instead.
 func (*RuleChangeReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RuleChangeReply) GetOvertaken() bool {
@@ -3840,7 +3933,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3945,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3958,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -3900,7 +3993,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4005,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4018,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{55}
+	return file_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Token) GetName() string {
@@ -3962,7 +4055,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4067,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4080,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{56}
+	return file_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -4042,7 +4135,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4147,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4160,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{57}
+	return file_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -4170,7 +4263,7 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"BackupNote\x12\x1d\n" +
 	"\n" +
-	"reaches_ms\x18\x01 \x01(\x03R\treachesMs\"\xa3\x02\n" +
+	"reaches_ms\x18\x01 \x01(\x03R\treachesMs\"\xbb\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -4183,7 +4276,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fid_window_ns\x18\t \x01(\x03R\n" +
 	"idWindowNs\x12\x12\n" +
 	"\x04past\x18\v \x01(\fR\x04past\x12\x16\n" +
-	"\x06format\x18\f \x01(\x04R\x06formatJ\x04\b\n" +
+	"\x06format\x18\f \x01(\x04R\x06format\x12\x16\n" +
+	"\x06region\x18\r \x01(\tR\x06regionJ\x04\b\n" +
 	"\x10\v\"\x92\x02\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
@@ -4239,12 +4333,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05rules\x18< \x01(\fR\x05rules\x12#\n" +
 	"\rrules_version\x18= \x01(\x03R\frulesVersionJ\x04\b\t\x10\n" +
-	"\"T\n" +
+	"\"l\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xbd\x01\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x16\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\"\xbd\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4261,7 +4356,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ajoining\x18\x04 \x01(\bR\ajoining\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\";\n" +
 	"\x0eSummaryRequest\x12)\n" +
-	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xc4\x06\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xf7\x06\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -4290,7 +4385,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x04next\x183 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x12\x1b\n" +
 	"\thas_rules\x18< \x01(\bR\bhasRules\x12 \n" +
 	"\vrearranging\x18= \x01(\rR\vrearranging\x12#\n" +
-	"\rrule_obstacle\x18> \x01(\tR\fruleObstacle\"\xa9\x01\n" +
+	"\rrule_obstacle\x18> \x01(\tR\fruleObstacle\x121\n" +
+	"\ahistory\x18? \x01(\v2\x17.larch.admin.v1.HistoryR\ahistory\"n\n" +
+	"\aHistory\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x1b\n" +
+	"\twindow_ns\x18\x02 \x01(\x03R\bwindowNs\x12\x17\n" +
+	"\aroom_ns\x18\x03 \x01(\x03R\x06roomNs\x12\x17\n" +
+	"\akept_ns\x18\x04 \x01(\x03R\x06keptNs\"\xa9\x01\n" +
 	"\x05Build\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x16\n" +
@@ -4536,7 +4637,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
@@ -4561,45 +4662,46 @@ var file_admin_proto_goTypes = []any{
 	(*Member)(nil),           // 20: larch.admin.v1.Member
 	(*SummaryRequest)(nil),   // 21: larch.admin.v1.SummaryRequest
 	(*Summary)(nil),          // 22: larch.admin.v1.Summary
-	(*Build)(nil),            // 23: larch.admin.v1.Build
-	(*FinalizeRequest)(nil),  // 24: larch.admin.v1.FinalizeRequest
-	(*IDForecast)(nil),       // 25: larch.admin.v1.IDForecast
-	(*Problem)(nil),          // 26: larch.admin.v1.Problem
-	(*ReplicaFilter)(nil),    // 27: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),      // 28: larch.admin.v1.ReplicaList
-	(*Replica)(nil),          // 29: larch.admin.v1.Replica
-	(*TrafficReport)(nil),    // 30: larch.admin.v1.TrafficReport
-	(*HotKey)(nil),           // 31: larch.admin.v1.HotKey
-	(*Bucket)(nil),           // 32: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),     // 33: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 34: larch.admin.v1.SplitReply
-	(*CartAuditRequest)(nil), // 35: larch.admin.v1.CartAuditRequest
-	(*CartAuditReply)(nil),   // 36: larch.admin.v1.CartAuditReply
-	(*CartMendRequest)(nil),  // 37: larch.admin.v1.CartMendRequest
-	(*CartDifference)(nil),   // 38: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),    // 39: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 40: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 41: larch.admin.v1.Verdict
-	(*Part)(nil),             // 42: larch.admin.v1.Part
-	(*ReportRequest)(nil),    // 43: larch.admin.v1.ReportRequest
-	(*RecoveryReport)(nil),   // 44: larch.admin.v1.RecoveryReport
-	(*RecoveryOrder)(nil),    // 45: larch.admin.v1.RecoveryOrder
-	(*NodeStateRequest)(nil), // 46: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 47: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),    // 48: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),      // 49: larch.admin.v1.SettingList
-	(*Setting)(nil),          // 50: larch.admin.v1.Setting
-	(*SettingChange)(nil),    // 51: larch.admin.v1.SettingChange
-	(*RuleChange)(nil),       // 52: larch.admin.v1.RuleChange
-	(*RuleChangeReply)(nil),  // 53: larch.admin.v1.RuleChangeReply
-	(*TokenList)(nil),        // 54: larch.admin.v1.TokenList
-	(*Token)(nil),            // 55: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 56: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 57: larch.admin.v1.PutTokenReply
-	nil,                      // 58: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 59: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 60: larch.admin.v1.PutTokenReply.RemovedAtEntry
-	nil,                      // 61: larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	(*History)(nil),          // 23: larch.admin.v1.History
+	(*Build)(nil),            // 24: larch.admin.v1.Build
+	(*FinalizeRequest)(nil),  // 25: larch.admin.v1.FinalizeRequest
+	(*IDForecast)(nil),       // 26: larch.admin.v1.IDForecast
+	(*Problem)(nil),          // 27: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),    // 28: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),      // 29: larch.admin.v1.ReplicaList
+	(*Replica)(nil),          // 30: larch.admin.v1.Replica
+	(*TrafficReport)(nil),    // 31: larch.admin.v1.TrafficReport
+	(*HotKey)(nil),           // 32: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 33: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 34: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 35: larch.admin.v1.SplitReply
+	(*CartAuditRequest)(nil), // 36: larch.admin.v1.CartAuditRequest
+	(*CartAuditReply)(nil),   // 37: larch.admin.v1.CartAuditReply
+	(*CartMendRequest)(nil),  // 38: larch.admin.v1.CartMendRequest
+	(*CartDifference)(nil),   // 39: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),    // 40: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 41: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 42: larch.admin.v1.Verdict
+	(*Part)(nil),             // 43: larch.admin.v1.Part
+	(*ReportRequest)(nil),    // 44: larch.admin.v1.ReportRequest
+	(*RecoveryReport)(nil),   // 45: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),    // 46: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil), // 47: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 48: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),    // 49: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),      // 50: larch.admin.v1.SettingList
+	(*Setting)(nil),          // 51: larch.admin.v1.Setting
+	(*SettingChange)(nil),    // 52: larch.admin.v1.SettingChange
+	(*RuleChange)(nil),       // 53: larch.admin.v1.RuleChange
+	(*RuleChangeReply)(nil),  // 54: larch.admin.v1.RuleChangeReply
+	(*TokenList)(nil),        // 55: larch.admin.v1.TokenList
+	(*Token)(nil),            // 56: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 57: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 58: larch.admin.v1.PutTokenReply
+	nil,                      // 59: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 60: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 61: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	nil,                      // 62: larch.admin.v1.PutTokenReply.StrayMachinesEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -4610,100 +4712,101 @@ var file_admin_proto_depIdxs = []int32{
 	20, // 5: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
 	15, // 6: larch.admin.v1.SummaryRequest.from:type_name -> larch.admin.v1.Place
 	19, // 7: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	26, // 8: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	25, // 9: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
-	23, // 10: larch.admin.v1.Summary.build:type_name -> larch.admin.v1.Build
+	27, // 8: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	26, // 9: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
+	24, // 10: larch.admin.v1.Summary.build:type_name -> larch.admin.v1.Build
 	15, // 11: larch.admin.v1.Summary.next:type_name -> larch.admin.v1.Place
-	15, // 12: larch.admin.v1.ReplicaFilter.from:type_name -> larch.admin.v1.Place
-	29, // 13: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	15, // 14: larch.admin.v1.ReplicaList.next:type_name -> larch.admin.v1.Place
-	19, // 15: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	31, // 16: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	32, // 17: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	38, // 18: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
-	35, // 19: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	38, // 20: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
-	38, // 21: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
-	38, // 22: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
-	41, // 23: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	19, // 24: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	58, // 25: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	42, // 26: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
-	42, // 27: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
-	42, // 28: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
-	50, // 29: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	55, // 30: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	59, // 31: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	18, // 32: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	60, // 33: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	61, // 34: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
-	2,  // 35: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	12, // 36: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	13, // 37: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	16, // 38: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	21, // 39: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
-	27, // 40: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 41: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	33, // 42: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	33, // 43: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	39, // 44: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	35, // 45: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	37, // 46: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	43, // 47: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
-	45, // 48: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	45, // 49: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 50: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 51: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 52: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 53: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 54: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 55: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	46, // 56: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	48, // 57: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	51, // 58: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	52, // 59: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
-	2,  // 60: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
-	24, // 61: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 62: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	56, // 63: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 64: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 65: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 66: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 67: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 68: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	17, // 69: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	22, // 70: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	28, // 71: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	30, // 72: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	34, // 73: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	34, // 74: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	40, // 75: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	36, // 76: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 77: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	44, // 78: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 79: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 80: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 81: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 82: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 83: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 84: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 85: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 86: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	47, // 87: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	49, // 88: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	50, // 89: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	53, // 90: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
-	2,  // 91: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
-	2,  // 92: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	54, // 93: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	57, // 94: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 95: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 96: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	66, // [66:97] is the sub-list for method output_type
-	35, // [35:66] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	23, // 12: larch.admin.v1.Summary.history:type_name -> larch.admin.v1.History
+	15, // 13: larch.admin.v1.ReplicaFilter.from:type_name -> larch.admin.v1.Place
+	30, // 14: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	15, // 15: larch.admin.v1.ReplicaList.next:type_name -> larch.admin.v1.Place
+	19, // 16: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	32, // 17: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	33, // 18: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	39, // 19: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	36, // 20: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	39, // 21: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
+	39, // 22: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
+	39, // 23: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	42, // 24: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	19, // 25: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	59, // 26: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	43, // 27: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
+	43, // 28: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
+	43, // 29: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
+	51, // 30: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	56, // 31: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	60, // 32: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	18, // 33: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	61, // 34: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	62, // 35: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	2,  // 36: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	12, // 37: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 38: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	16, // 39: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	21, // 40: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
+	28, // 41: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 42: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	34, // 43: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	34, // 44: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	40, // 45: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	36, // 46: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	38, // 47: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	44, // 48: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
+	46, // 49: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	46, // 50: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 51: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 52: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 53: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 54: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 55: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 56: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	47, // 57: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	49, // 58: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	52, // 59: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	53, // 60: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
+	2,  // 61: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
+	25, // 62: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 63: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	57, // 64: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 65: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 66: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 67: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 68: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 69: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 70: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	22, // 71: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	29, // 72: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	31, // 73: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	35, // 74: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	35, // 75: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	41, // 76: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	37, // 77: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 78: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	45, // 79: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 80: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 81: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 82: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 83: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 84: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 85: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 86: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 87: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	48, // 88: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	50, // 89: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	51, // 90: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	54, // 91: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
+	2,  // 92: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
+	2,  // 93: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	55, // 94: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	58, // 95: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 96: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 97: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	67, // [67:98] is the sub-list for method output_type
+	36, // [36:67] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -4717,7 +4820,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

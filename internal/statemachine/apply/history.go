@@ -53,7 +53,7 @@ func (m *Machine) record(key string) {
 	switch {
 	case !m.trees.Touched():
 	case m.history.on:
-		c.Key, c.Time = key, m.meta.Logical
+		c.Key, c.Time, c.Format = key, m.meta.Logical, m.meta.Format
 		m.trees.Record(c)
 	default:
 		m.skipRecord()
@@ -136,8 +136,5 @@ func (m *Machine) UntrimmedFrom() command.LogicalTime {
 	return m.meta.Trimmed + 1
 }
 
-// HistorySpace returns that of the range.
-func (s *Shared) HistorySpace() (space statedb.HistorySpace) {
-	space.Add(s.trees)
-	return space
-}
+// Trimmed returns the logical time after which the history has every change of all the range's keys.
+func (m *Machine) Trimmed() command.LogicalTime { return m.meta.Within(m.meta.Range.Span).Trimmed }
