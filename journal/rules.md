@@ -36,6 +36,8 @@ One case ignores the budget: a group that an old boundary parts is first cut fro
 
 A group splits when one worker cannot apply it, which is measured as the time that workers spend on the range. A leader's scouts count too, since a follower does their look-ups itself.
 Time spent *waiting* for a worker was rejected: on an overloaded node every range always waits, and splitting them all would add the cost of distant lines at the worst moment.
+Even time on a worker includes waits for a processor, so a group splits only if its node has half a core idle. Before that condition, three nodes of two cores were offered 40,000 carts a second, far
+more than they could make, and split no store in 25 s. So it is a precaution.
 Rounds with an import count as idle, since an import saturates any range that it is given.
 
 Two first attempts failed in the simulator's test of a slow range:

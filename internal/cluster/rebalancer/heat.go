@@ -29,6 +29,8 @@ const (
 	// Two pieces merge while they take less than mergeEffort together.
 	saturatedEffort, mergeEffort = 0.9, 0.6
 	effortMemory                 = 3 * time.Second
+	// leastIdleCores is how much of a processor a node must have unused, for a split of a group to be of use.
+	leastIdleCores = 0.5
 	// leastEffortAge is for how long a range's effort is measured before a merge relies on it.
 	leastEffortAge = time.Second
 )
@@ -97,6 +99,16 @@ func (m *effortMeter) isSaturated() bool {
 	return m.age >= effortMemory && m.smooth >= saturatedEffort && m.latest >= mergeEffort
 }
 
+// mayPartGroups reports whether w needs a second worker, and the node has a processor for one. Without that, its effort
+// may be only a wait for a processor, and a split would make its carts dearer just when there is least to spare.
+func (p *splitter) mayPartGroups(w *ledRange) bool {
+	if !w.effort.isSaturated() {
+		return false
+	}
+	processors := p.cfg.Processors()
+	return float64(processors.Cores)*(1-processors.Occupied) >= leastIdleCores
+}
+
 // trial is the search for a key at which to split a hot range. One sample
 // suggests the key, and all those that are taken afterwards must bear it out.
 type trial struct {
@@ -117,7 +129,7 @@ func (p *splitter) splitHot(led []*ledRange) {
 		if w.trial != nil {
 			rate *= 2 // so that noise does not end a trial
 		}
-		staysWhole := w.IsDirectory() || p.isOfOneGroup(w) && !w.effort.isSaturated()
+		staysWhole := w.IsDirectory() || p.isOfOneGroup(w) && !p.mayPartGroups(w)
 		if !wanted || staysWhole || w.splitting || !p.balancer.Hot(rate, p.cfg.SplitRate) {
 			w.trial = nil
 			continue
@@ -136,7 +148,7 @@ func (p *splitter) try(w *ledRange) {
 		w.trial = &trial{since: now} // those keys are from some earlier trial
 		return
 	}
-	if !w.effort.isSaturated() { // each group then counts as one key, which no cut can part
+	if !p.mayPartGroups(w) { // each group then counts as one key, which no cut can part
 		for i, key := range keys {
 			if w.Contains(key) {
 				keys[i] = max(p.rules().OutsideGroups(key), w.Start)

@@ -91,6 +91,8 @@ type Config struct {
 	Governor  *leadership.Governor
 	Observer  observe.Observer
 	Logger    *slog.Logger
+	// Processors describes the node's cores as they are now. It must not block.
+	Processors func() liveness.Processors
 	Tuning
 }
 

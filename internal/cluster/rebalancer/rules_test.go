@@ -218,6 +218,11 @@ func TestAGroupSplitsForLoadOnlyWhileItsWorkerIsSaturated(t *testing.T) {
 			}})
 		}
 		slowDown()
+		m.Occupied = 1
+	}
+	f.checkNoReshaping() // since a second worker would have no processor
+	for _, m := range f.Machines {
+		m.Occupied = 0
 	}
 	f.Require("the store splits", 15*time.Second, func() bool { return len(f.boundaries()) == 2 })
 	f.Run(2 * time.Second)

@@ -5,6 +5,9 @@ var _ = register([]bug{
 	{name: "groups-split-for-their-share-of-traffic", unit: "cluster/rebalancer", edits: []edit{
 		{"cluster/rebalancer/heat.go", "m.age >= effortMemory && m.smooth >= saturatedEffort && m.latest >= mergeEffort", "true"},
 	}},
+	{name: "overloaded-node-parts-its-groups", unit: "cluster/rebalancer", edits: []edit{
+		{"cluster/rebalancer/heat.go", "leastIdleCores = 0.5", "leastIdleCores = 0"},
+	}},
 	{name: "size-split-parts-a-small-group", unit: "cluster/rebalancer", edits: []edit{
 		{"cluster/rebalancer/splitter.go", "if !rules.PartsGroup(middle) || p.isOfOneGroup(w) {", "if true {"},
 	}},

@@ -72,7 +72,7 @@ func assemble(c *Core) (*Member, error) {
 	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Observer: cfg.Observer, Logger: cfg.Logger,
-		Governor: m.Governor, Tuning: cfg.Rebalancer,
+		Governor: m.Governor, Processors: cfg.Processors, Tuning: cfg.Rebalancer,
 	})
 	m.Upgrader = upgrade.New(upgrade.Config{
 		Runtime: rt, Labeller: c.labeller, Store: s, Directory: m.Directory, Host: m.Host,
