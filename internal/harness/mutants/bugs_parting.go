@@ -28,6 +28,10 @@ var _ = register([]bug{
 	{name: "carts-are-local-across-a-seam", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/locallines.go", " && !parts(h.m.meta.Seam, h.cart, key)", ""},
 	}},
+	{name: "cart-and-its-key-change-apart", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/locallines.go", "if visits[i].Key == cart {", "if false {"},
+		{"statemachine/apply/locallines.go", "if visits[i].Key != cart {", "if true {"},
+	}},
 	{name: "further-writes-ignore-the-bounds", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/lines.go", " || !m.meta.Range.Contains(key)", ""},
 	}},

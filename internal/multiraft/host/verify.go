@@ -35,6 +35,8 @@ type Verdict struct {
 	Sums  map[keyspace.NodeID]uint64 // lacks the members that did not answer
 	// Unbalanced says that a majority agree on rows which the log did not make; see statedb.Meta.RowSum.
 	Unbalanced bool
+	// Unexplained says that they agree on rows which hold other units for carts than the range's records say.
+	Unexplained bool
 }
 
 type verification struct {
@@ -96,7 +98,7 @@ func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, urgent bo
 	var totals apply.RowTotals
 	var ended atomic.Bool
 	if asker == g.self {
-		view.OnRow = func(key, value []byte) { totals.Add(key, value) }
+		view.OnPair = totals.AddPair
 	} else if meta.Format >= formats.V11 {
 		h.sayChecksumming(report, &ended)
 	}
@@ -210,6 +212,7 @@ func (v *verification) quorumHas(sum uint64) bool {
 // So every routine comparison reports it again, until an operator has been told, and the sum then begins afresh.
 func (g *group) auditRows(v *verification) {
 	h := g.host
+	v.Unexplained = v.totals.LackExplanation()
 	if v.Unbalanced = v.totals.Contradict(v.meta); v.Unbalanced {
 		h.cfg.Observer.Event(observe.ChecksumMismatch, g.id)
 		h.cfg.Logger.Error("a range's rows are not what its log made; run larch verify", "range", v.Range, "index", v.Index)

@@ -189,6 +189,8 @@ func (all findings) record(asked *adminpb.Range, v *adminpb.Verdict) {
 		f.differ = true
 		f.why = fmt.Sprintf("%s at index %d between the rows and the writes that made them: "+
 			"a row was damaged, and no replica has a sound copy", ChecksumsDiffer, v.Index)
+	} else if v.Unexplained { // which is tried again, since a restore leaves some carts to be put in order
+		f.why = fmt.Sprintf("at index %d its keys hold other units for carts than its carts' records say", v.Index)
 	} else if len(missing) > 0 {
 		f.why = "no checksum from " + names(missing)
 	}

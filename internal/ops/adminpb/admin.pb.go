@@ -3155,6 +3155,7 @@ type Verdict struct {
 	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Sums          map[uint32]uint64      `protobuf:"bytes,4,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // by node
 	Unbalanced    bool                   `protobuf:"varint,5,opt,name=unbalanced,proto3" json:"unbalanced,omitempty"`                                                                 // a majority agree on rows that the log did not make
+	Unexplained   bool                   `protobuf:"varint,60,opt,name=unexplained,proto3" json:"unexplained,omitempty"`                                                              // they agree on rows that hold other units for carts than the range's records say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3220,6 +3221,13 @@ func (x *Verdict) GetSums() map[uint32]uint64 {
 func (x *Verdict) GetUnbalanced() bool {
 	if x != nil {
 		return x.Unbalanced
+	}
+	return false
+}
+
+func (x *Verdict) GetUnexplained() bool {
+	if x != nil {
+		return x.Unexplained
 	}
 	return false
 }
@@ -4490,7 +4498,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\x04R\x06ranges\"B\n" +
 	"\vVerifyReply\x123\n" +
-	"\bverdicts\x18\x01 \x03(\v2\x17.larch.admin.v1.VerdictR\bverdicts\"\xf2\x01\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x17.larch.admin.v1.VerdictR\bverdicts\"\x94\x02\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x14\n" +
@@ -4498,7 +4506,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\v2!.larch.admin.v1.Verdict.SumsEntryR\x04sums\x12\x1e\n" +
 	"\n" +
 	"unbalanced\x18\x05 \x01(\bR\n" +
-	"unbalanced\x1a7\n" +
+	"unbalanced\x12 \n" +
+	"\vunexplained\x18< \x01(\bR\vunexplained\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"J\n" +

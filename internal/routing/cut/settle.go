@@ -1,9 +1,12 @@
 package cut
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -138,35 +142,57 @@ func (t *taker) rewind(ctx context.Context, key string, lines []*owedLine) error
 			events.From = min(events.From, line.record.SoldAt)
 		}
 	}
+	var embedded int64 // the row's, after the last change that has been read
 	return t.sweep(ctx, command.ArchiveSweep, events, func(page *command.Result) error {
 		for _, item := range page.Items {
-			change, err := statedb.DecodeChange(item)
-			if line := byCart[change.ID]; line != nil && err == nil {
-				err = line.note(&change, t.moment)
-			}
+			change, err := readLineChange(item, &embedded)
 			if err != nil {
 				return err
+			}
+			if line := byCart[change.cart]; line != nil {
+				line.note(&change, t.moment)
 			}
 		}
 		return nil
 	})
 }
 
-// note takes into account an event that has the name of the line's cart. A single hold or a stock command may have
-// that name too, but it stores nothing under the name of the line.
-func (l *owedLine) note(e *statedb.Change, moment command.LogicalTime) error {
-	isOfLine := false
-	err := e.Puts(func(tree statedb.Tree, name, _ []byte) {
-		isOfLine = isOfLine || tree != statedb.Rows && statedb.IsLineName(name)
+// A lineChange is what a change of a key has done to a cart's stored line.
+type lineChange struct {
+	// cart is empty unless the change has stored something under the name of a line. The event's id would not do,
+	// since a single hold may have the same name, and since an embedded line is not among what is peeked.
+	cart string
+	time command.LogicalTime
+	// heldDelta includes the units that the line has adopted, which were held before and so make no event.
+	heldDelta    int64
+	changesCount bool
+}
+
+// readLineChange also brings the row's embedded units up to date. They may begin as zero: an owed line can only adopt
+// units that were embedded after the moment, by a change that has been read.
+func readLineChange(item command.Item, embedded *int64) (lineChange, error) {
+	change, err := statedb.DecodeChange(item)
+	c := lineChange{time: change.Time, heldDelta: change.HeldDelta, changesCount: change.OnHandDelta != change.ShortfallDelta}
+	malformed := change.Puts(func(tree statedb.Tree, name, value []byte) {
+		if tree == statedb.Rows {
+			row, badRow := rules.DecodeRow(value)
+			c.heldDelta, *embedded, err = c.heldDelta+max(*embedded-row.Embedded, 0), row.Embedded, cmp.Or(err, badRow)
+		} else if statedb.IsLineName(name) {
+			_, cart := statedb.SplitName(name)
+			c.cart = strings.Clone(cart)
+		}
 	})
-	switch changesCount := e.OnHandDelta != e.ShortfallDelta; {
-	case !isOfLine:
-	case e.Time > moment && e.Time <= l.heldAt:
-		l.held -= e.HeldDelta
-	case e.Time > l.record.SoldAt && e.Time <= moment && changesCount:
+	return c, errors.Join(err, malformed)
+}
+
+// note takes one of the line's changes into account.
+func (l *owedLine) note(c *lineChange, moment command.LogicalTime) {
+	switch {
+	case c.time > moment && c.time <= l.heldAt:
+		l.held -= c.heldDelta
+	case c.time > l.record.SoldAt && c.time <= moment && c.changesCount:
 		l.hasSold = true
 	}
-	return err
 }
 
 func inParallel[T any](ctx context.Context, all []T, read func(context.Context, T) error) error {

@@ -456,7 +456,7 @@ func encodeVerdict(v host.Verdict, err error) *adminpb.Verdict {
 		return &adminpb.Verdict{Error: err.Error()}
 	}
 	encoded := &adminpb.Verdict{Range: adminpb.EncodeRange(v.Range), Index: v.Index, Sums: map[uint32]uint64{}}
-	encoded.Unbalanced = v.Unbalanced
+	encoded.Unbalanced, encoded.Unexplained = v.Unbalanced, v.Unexplained
 	for node, sum := range v.Sums {
 		encoded.Sums[uint32(node)] = sum
 	}

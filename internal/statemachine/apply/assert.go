@@ -2,6 +2,7 @@ package apply
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/larchkv/larch/internal/statemachine/holds"
 	"github.com/larchkv/larch/internal/statemachine/rules"
@@ -42,4 +43,17 @@ func (m *Machine) checkRow(key string, row rules.Row) error {
 		return fmt.Errorf("r%d %v: entry %d leaves %q = %+v at %v", m.meta.Range.ID, m.meta.Range.Span, m.meta.Applied.Index, key, row, m.meta.Clock)
 	}
 	return nil
+}
+
+// assertOnlyChange checks that a key has had no other change at the present logical time. The history would keep just
+// one of the two, and not the same on every replica.
+func (m *Machine) assertOnlyChange(key string) {
+	h := &m.history
+	if h.keysOfTime == nil || h.change.Time != m.meta.Logical {
+		h.keysOfTime = map[string]bool{}
+	}
+	if h.keysOfTime[key] {
+		panic(fmt.Sprintf("r%d: entry %d changes %q twice at time %d", m.meta.Range.ID, m.meta.Applied.Index, key, m.meta.Logical))
+	}
+	h.keysOfTime[strings.Clone(key)] = true
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/rules"
@@ -21,6 +22,8 @@ import (
 type recorder struct {
 	on     bool           // as the entry being applied says
 	change statedb.Change // its Kind is zero until noteEvent
+	// keysOfTime has, for assertOnlyChange, those that have changed at the time of the last change.
+	keysOfTime map[string]bool
 }
 
 // followWindow begins an entry's part of the history, and trims what is older than its leader wants kept.
@@ -53,6 +56,9 @@ func (m *Machine) record(key string) {
 	switch {
 	case !m.trees.Touched():
 	case m.history.on:
+		if invariants.Enabled {
+			m.assertOnlyChange(key)
+		}
 		c.Key, c.Time, c.Format = key, m.meta.Logical, m.meta.Format
 		m.trees.Record(c)
 	default:

@@ -249,9 +249,15 @@ func (l *HoldsPage) withLines(c *command.Command, singles command.Result) (comma
 		for len(rest) > 0 && rest[0].Key < line.Key && p.add(rest[0]) {
 			rest = rest[1:]
 		}
-		// The next page begins after a name, so a hold that shares one with a line is listed together with it.
-		// That takes an adjustment which is under way, or a pair that was made in format 9.
+		// The next page begins after a name, so a hold that shares one with a line is added to it if both do not fit.
 		if len(rest) > 0 && rest[0].Key == line.Key {
+			if l.format >= formats.V11 && p.add(rest[0]) {
+				if rest = rest[1:]; !p.add(line) {
+					last := &p.Items[len(p.Items)-1]
+					last.N, last.M = last.N+line.N, line.M
+				}
+				return !p.More
+			}
 			line.N, rest = line.N+rest[0].N, rest[1:]
 		}
 		beyond := singles.More && line.Key > reach

@@ -79,15 +79,21 @@ func (m *Machine) dateSteps() {
 // storeLocalLines ends the change of a record that has just been stored, and makes one for each key that it has visited.
 func (m *Machine) storeLocalLines(cart string) error {
 	s := &m.carts
-	if m.record(cart); s.record.Embedded && !m.meta.HasEmbedded {
+	if s.record.Embedded && !m.meta.HasEmbedded {
 		m.meta.HasEmbedded = true
 		m.shared.hasEmbedded.Store(true)
 	}
-	for i := range s.local.Visits {
-		if v := &s.local.Visits[i]; v.Write.Step != 0 {
-			m.storeLine(v.Key, cart, &v.Before, &v.After)
-			m.storeCounts(v.Key, cart, v.Write, &v.Before, &v.After, false)
-			m.record(v.Key)
+	visits := s.local.Visits
+	// A key has one change at a time, so one that has the cart's name shares the record's.
+	for i := range visits {
+		if visits[i].Key == cart {
+			m.storeVisit(cart, &visits[i])
+		}
+	}
+	m.record(cart)
+	for i := range visits {
+		if visits[i].Key != cart {
+			m.storeVisit(cart, &visits[i])
 		}
 	}
 	err := s.home.err
@@ -96,4 +102,12 @@ func (m *Machine) storeLocalLines(cart string) error {
 	clear(s.local.Visits)
 	s.local.Visits, s.home = s.local.Visits[:0], home{}
 	return err
+}
+
+func (m *Machine) storeVisit(cart string, v *carts.Visit) {
+	if v.Write.Step != 0 {
+		m.storeLine(v.Key, cart, &v.Before, &v.After)
+		m.storeCounts(v.Key, cart, v.Write, &v.Before, &v.After, false)
+		m.record(v.Key)
+	}
 }

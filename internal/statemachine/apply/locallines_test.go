@@ -2,10 +2,13 @@ package apply
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -76,5 +79,59 @@ func TestASplitStoresTheLinesOfJustTheCartsThatItParts(t *testing.T) {
 	n.expectOfCart("b", withLines(command.CartCommit, 1), "0")
 	n.expect(n.request("k", counts), "98/4")
 	n.expect(n.request("z", counts), "98")
+	n.expectReplayToAgree()
+}
+
+func TestAHoldAndACartOfOneNameAreListedApart(t *testing.T) {
+	n := oneStore(t)
+	n.expect(n.request("x", withLines(command.CartReserve, 1, "k", 2)), "0")
+	n.expect(n.request("k", command.Command{Op: command.Reserve, ID: "x", N: 7, M: 1000}), "91")
+	n.expectHolds("k", "x=7 x=2 ")
+	if page := n.send(n.request("k", command.Command{Op: command.Holds, N: 1})).Results[0]; page.Items[0].N != 9 {
+		t.Errorf("a page with room for one of them has %+v", page.Items)
+	}
+	n.expect(n.request("k", command.Command{Op: command.Release, ID: "x"}), "0")
+	n.expectHolds("k", "x=2 ")
+}
+
+func TestAChecksumsScanFindsEmbeddedUnitsThatNoRecordExplains(t *testing.T) {
+	n := oneStore(t)
+	n.expect(n.request("cart", withLines(command.CartReserve, 1, "k", 2, "z", 3)), "0")
+	m := n.owner("k")
+	lacksExplanation := func() bool {
+		var totals RowTotals
+		view, err := m.View()
+		must(t, err)
+		defer view.Close()
+		view.OnPair = totals.AddPair
+		_, err = view.Checksum(func() {})
+		must(t, err)
+		return totals.LackExplanation()
+	}
+	if lacksExplanation() {
+		t.Error("a sound range lacks an explanation")
+	}
+	m.trees.Put(statedb.Carts, statedb.CartName(nil, "cart"), nil)
+	m.trees.SkipRecord()
+	if n.pass(time.Second); !lacksExplanation() {
+		t.Error("the loss of the record does not show")
+	}
+}
+
+func TestACartThatIsNamedLikeItsKeyMakesOneChangeOfThatKey(t *testing.T) {
+	n := oneStore(t)
+	before := n.logicalTime()
+	n.expect(n.request("k", withLines(command.CartReserve, 1, "k", 2, "z", 3)), "0")
+	var kinds []command.EventKind
+	must(t, n.owner("k").trees.Changes(keyspace.Span{Start: "k", End: "l"}, before, 0).Read(func(item command.Item) bool {
+		change, err := statedb.DecodeChange(item)
+		if must(t, err); change.Time > before {
+			kinds = append(kinds, change.Kind)
+		}
+		return true
+	}))
+	if !slices.Equal(kinds, []command.EventKind{command.EventReserve}) {
+		t.Errorf("the key has changes of the kinds %v", kinds)
+	}
 	n.expectReplayToAgree()
 }

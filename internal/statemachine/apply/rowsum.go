@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -48,6 +49,9 @@ func (m *Machine) sumRow(key string, old, row *rules.Row) {
 type RowTotals struct {
 	bytes        int64
 	fingerprints uint64
+	// unexplained gains each row's embedded units, and loses each embedded line's, both times the hash of the key.
+	unexplained uint64
+	record      carts.Scanner
 }
 
 // Add counts a stored row, and returns its RowSize.
@@ -60,9 +64,30 @@ func (t *RowTotals) Add(key, stored []byte) int64 {
 	}
 	size := row.Size(wire.View(key))
 	t.bytes += size
-	t.fingerprints += fingerprint(xxh3.Hash(key), &row)
+	keyHash := xxh3.Hash(key)
+	t.fingerprints += fingerprint(keyHash, &row)
+	t.unexplained += (keyHash | 1) * uint64(row.Embedded)
 	return size
 }
+
+// AddPair counts a pair of any tree.
+func (t *RowTotals) AddPair(tree statedb.Tree, name, value []byte) {
+	if tree == statedb.Rows {
+		t.Add(name, value)
+		return
+	}
+	if _, encoded := statedb.SplitTimestamp(value); tree == statedb.Carts && carts.IsEmbedded(encoded) && statedb.IsCartName(name) {
+		cart, _ := statedb.SplitName(name)
+		_ = t.record.Next(cart, wire.View(encoded)) // a malformed record shows as units that nothing explains
+		for _, it := range t.record.Items {
+			t.unexplained -= (xxh3.HashString(it.Key) | 1) * uint64(it.Held)
+		}
+	}
+}
+
+// LackExplanation reports, once AddPair has had all the pairs, whether the rows' embedded units differ from what the
+// range's records hold. That is in order only for a short while after a restore.
+func (t *RowTotals) LackExplanation() bool { return t.unexplained != 0 }
 
 // Contradict reports whether the totals show that a row has changed otherwise than by a write, or that a write has
 // built on a row that was not stored. meta must be the view's.

@@ -28,8 +28,8 @@ func (v *View) Dump(w io.Writer) error {
 // dumpMore appends the next pairs to a piece of a dump, and reports whether they were the last.
 func (v *View) dumpMore(piece []byte) (_ []byte, last bool, err error) {
 	last, err = v.read(func(t Tree, key, value []byte) bool {
-		if t == Rows && v.OnRow != nil {
-			v.OnRow(key, value)
+		if v.OnPair != nil {
+			v.OnPair(t, key, value)
 		}
 		piece = wire.Bytes(wire.Bytes(append(piece, byte(t)), key), value)
 		return len(piece) < dumpBytes

@@ -12,8 +12,8 @@ import (
 // references to them. One goroutine at a time may use it, and must close it.
 type View struct {
 	Meta Meta
-	// OnRow, unless it is nil, is shown each row that Dump or Checksum reads. It must not keep it.
-	OnRow func(key, value []byte)
+	// OnPair, unless it is nil, is shown each pair that Dump or Checksum reads. It must not keep it.
+	OnPair func(t Tree, key, value []byte)
 
 	runs [trees][]*sortedrun.Run
 
