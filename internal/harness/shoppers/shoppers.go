@@ -44,6 +44,9 @@ type Shop struct {
 	serial   int
 	products []string // the shared ones come first
 	audit    Round
+	// Half of the visits keep to one aisle, so that their carts mostly lie within one range.
+	keepsToAisle bool
+	aisle        int
 }
 
 // New returns a shop whose keys all begin with a prefix, under which nothing may have been stored.
@@ -67,6 +70,7 @@ func (s *Shop) Audit() Visit { return Visit{reads(s.products), s.audit, reads(s.
 
 // Visit draws the next.
 func (s *Shop) Visit() Visit {
+	s.keepsToAisle, s.aisle = s.random.IntN(2) == 0, s.random.IntN(aisles)*s.random.IntN(2)
 	switch n := s.random.IntN(20); {
 	case n < 4:
 		return s.onShared(command.Command{Op: command.StockAdd, N: 5 + s.random.Int64N(10)})
@@ -84,7 +88,15 @@ func pick[T any](s *Shop, choices ...T) T { return choices[s.random.IntN(len(cho
 
 func (s *Shop) newName(kind string) string {
 	s.serial++
-	return fmt.Sprintf("%s%d/%s%d", s.prefix, s.random.IntN(aisles), kind, s.serial)
+	return fmt.Sprintf("%s%d/%s%d", s.prefix, s.inVisit(s.random.IntN(aisles)), kind, s.serial)
+}
+
+// inVisit returns an aisle that has been drawn, or the one to which the present visit keeps.
+func (s *Shop) inVisit(aisle int) int {
+	if s.keepsToAisle {
+		return s.aisle
+	}
+	return aisle
 }
 
 func (s *Shop) ttl() int64 {
@@ -92,7 +104,7 @@ func (s *Shop) ttl() int64 {
 }
 
 // shared draws a shared product. The first is in many carts.
-func (s *Shop) shared() string { return s.products[s.random.IntN(aisles)*s.random.IntN(2)] }
+func (s *Shop) shared() string { return s.products[s.inVisit(s.random.IntN(aisles)*s.random.IntN(2))] }
 
 func (s *Shop) action(key string, c command.Command) Action {
 	longest := pick(s, time.Microsecond, time.Microsecond, 5*time.Millisecond, 50*time.Millisecond, time.Second/2)
