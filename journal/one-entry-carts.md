@@ -1,8 +1,5 @@
 # A cart within one range is one entry, and a split stores the lines of those that it parts
 
-**State: the protocol and its model are in `internal/statemachine/carts/local.go`. No node uses them yet. [A patch](patches/one-entry-carts.patch) has nodes use them, and
-[is not finished](#what-the-patch-lacks).**
-
 ## The problem
 
 At full size, 1b15e70e holds 5,000 carts a second. A cart of 3.5 lines takes 12.6 Raft writes, and every replica stores each line twice. A prototype,
@@ -28,7 +25,7 @@ None of these was timed.
 | The split copies the records to both halves | Two records could then decide for one cart. |
 | The split does nothing. A record that finds a key gone has its keys adopt their lines | We chose this first, and modelled it. It fails after a recovery; see below. It stays for a restore, which divides ranges at boundaries that a merge has since removed. |
 | Two phases: convert the carts in batches, and split only when that is done | The split then depends on a task that must survive failovers, and needs an abort. |
-| **The split's entry converts whatever carts it would part** | **Chosen**, and in the patch. A range's own records then explain all its embedded units, so listing and checking them is local. A store has up to 400,000 open carts, so earlier entries should convert most of them. That is only a saving, and needs no abort. |
+| **The split's entry converts whatever carts it would part** | **Chosen.** A range's own records then explain all its embedded units, so listing and checking them is local. A store has up to 400,000 open carts, so [earlier entries convert them](#a-split-in-small-entries). That is only a saving, and needs no abort. |
 
 ## Wrong guesses
 
@@ -39,7 +36,7 @@ None of these was timed.
   was never stored from one that was emptied and forgotten. A late copy of that write would take another cart's embedded units. So adoption is a step of its own.
 - **We let a release cut in on that step**, as it may on others. It then frees a line that does not exist yet, and the units stay pinned for ever (mutant `cart-ends-while-adopting`).
 - **We kept the time of an embedded sale when an ended record got lines.** A key has no memory of such a sale, so a mend made it again (`cart-mend-repeats-embedded-sale`).
-- **We let a record's step be earlier than its change in the history.** A restore to a wall time could then keep a distant line without its record. The patch gives the step, the record and its
+- **We let a record's step be earlier than its change in the history.** A restore to a wall time could then keep a distant line without its record. We now give the step, the record and its
   local rows one logical time.
 
 ## One set of rules
@@ -50,12 +47,12 @@ cart that is named beside a customer's allowance touches no stock once that is s
 
 ## The model
 
-`TestEveryStateIsSafeAndCanBeFinished` visits every state of 18 small instances, the largest with 132,469 states. Ranges split and merge at any moment, between lost,
+`TestEveryStateIsSafeAndCanBeFinished` visits every state of 23 small instances. Ranges split and merge at any moment, between lost,
 repeated and late messages, full disks, moving floors, backups, mends and reused names. Eight new mutants break the rules above, and the model catches each.
 
-The model does not lose writes across a split.
+The model does not lose writes across a split. The scenario `recover-across-a-split` does.
 
-## What the patch gains by itself
+## What one entry gains by itself
 
 Three nodes had four cores each on a 32-core AMD EPYC VM, with 20 million rows. Each of 23 stores was one range that never split, in both builds, which took turns three times:
 
@@ -76,23 +73,61 @@ Each cell has the p99 of reserves in ms, and the CPU µs a cart on all nodes. Bo
 | | 22,500 | **1,360**; 505 | **129**; 391 | 12.5; 389 |
 
 The first trial at 22,500 made only 18,951 carts a second, while it was being profiled, and 664,453 of its answers showed a late expiry. In that profile, look-ups in saved runs took 27% of a node's CPU,
-merging runs 17%, executing 15% and checksums 7%. Both builds have stalls of about 100 ms in writes alone, with half of the cores idle. We have not found their cause, and it decides most misses.
+merging runs 17%, executing 15% and checksums 7%. Both builds have stalls of about 100 ms in writes alone, with half of the cores idle. They decide most misses.
 
-Without a range for each store, a cart's name sorts apart from its keys, so few carts are local and the patch gains little.
+Without a range for each store, a cart's name sorts apart from its keys, so few carts are local and one entry gains little.
 
-## What the patch lacks
+## A split in small entries
 
-It passed 1,000 simulated seeds, whose check of every cut now compares `Row.Embedded` with the records. The unit tests of the state machine and the scenarios pass, two of those with changed output.
-The tests on real processes have not been run, and nobody else has reviewed it.
+Nearly all of a store's carts straddle any boundary inside it, since their names sort together. At about 20 µs each, 400,000 would stop the range for 8 s (an estimate).
+So the leader proposes `PrepareSplit` entries, one at a time, of up to 512 lines each. The range's `Meta` has the boundary and a cursor, and from the first such entry
+no cart is embedded across that boundary. The split's entry does whatever is left, so nothing depends on the leader's finishing.
 
-| Part | What is left |
+| Question | Answer |
 |---|---|
-| Splits | Convert a large range's carts in earlier entries, with a boundary and a cursor in its `Meta`. The split's own scan stalls the range. |
-| A survivor that has missed a split | The patch ends the carts that its pieces would part, as lost, and no test covers that. But a cart that began and sold after the survivor's state, and before the split, leaves its keys no memory. Its rerun sells again. Only the other half's history names it, so `recover` must read that. |
-| A survivor that has missed the keys' half of such a sale | The sale is neither made again nor listed. It is lost just if it is later than the key's gap. |
-| A recovery that applies a log beyond a merge | It leaves the right half's keys out, so a cart across both is applied otherwise than it was. The left half must then count as having lost writes. |
-| `verify` | It skips embedded lines. A checksum's scan could compare `Row.Embedded` with the records. A restore must first wait for its parted carts to be adopted. |
-| Names | Carts and single holds become separate namespaces, and `STOCK.STATUS` no longer shows a line. An export tells their events apart only by name. |
-| Other carts | Lines in one other range still take a write each. |
-| The driver | It is told of every write, though most carts are settled and not due soon. It paces expiries by the carts that callers wait for, and now none waits. |
-| Storage | A record still encodes `Want`, `Sell`, `Owed`, its asker and its keys' shared prefix. Scouts lack the second pass of the look-ahead. |
+| Why not let the split itself say "not yet"? | Recovery foresees a range's descriptors from its log alone. A split must not depend on the state. |
+| How does a range know that a split was given up? | It cannot. The boundary lapses 10 s after the last step. A new term would show a lost leader, but not a refused proposal. |
+| What does a step count? | Only pairs that every replica has. Forgotten pairs linger on some, and a limit that counted them would end the step at different places. |
+
+## A recovery across a split
+
+An embedded sale leaves its keys no memory. Suppose that a survivor has missed both the sale and a later split, and that the other half has lost nothing. If the record is
+in the lost half, a rerun of the cart sells the other half's keys again. If a key is, its part of the sale is never made.
+
+| Option | Why not, or why |
+|---|---|
+| `larch recover` reads the other half's history | A rerun can come before it has. The history is an hour long, and can be off. |
+| A key reads its history when a record in doubt writes to it | It has the same limits, and is a search of the history for each line of each new cart, for a day. |
+| The recovered half refuses unknown carts | That closes a store for a day. |
+| A split waits until every member has the log | No range with a dead member could split. |
+| A split has the keys list every sale of the id window | It is exact. But a store has 20 million, which is minutes of work and gigabytes, at a moment when it is too busy already. |
+| **That, but it stops after 256 steps once every member has the first `PrepareSplit`** | **Chosen.** Whichever member survives then has every sale that no key lists. |
+
+What is left is a survivor that is no longer a member, or a folder from a backup, in a store with more sales than those steps reach. The manual lists that.
+
+The survivor's own pieces must list their recent sales too, or the mend would take those for lost and make them again. A part sale is always listed at once, since a record does not keep its keys.
+A cart that was open on the survivor is ended as lost. We first meant to let it ask its keys like any other, but its check would run while they were still local, and pass.
+
+## A recovery beyond a merge
+
+Entries can be committed together with a merge, and answered, while no follower has heard of that. A recovery then gives up the merge, and applies them to the left range alone.
+A cart across the old boundary would be embedded on the leader, and distant in the replay, with other answers. Calling that a loss would drop writes that a majority has, and holding
+writes back would need a new leader to read its log first. So an entry says whether its leader had applied the last change of the descriptor, and until one has, the old boundary is a *seam* that no cart is local across.
+
+## The other changes
+
+| Change | Why |
+|---|---|
+| A record is packed: keys by their shared prefixes, a product's digits in binary, and no zero fields | A cart of four lines went from 225 bytes to 76. Each record is stored twice more in the history. |
+| The driver hears nothing of a cart that is settled in its entry and is not due soon | It decoded every record, and woke for every entry. |
+| One command carries a step's writes to one range | The range takes them up to its last key, and the rest are sent again. So a stale map costs nothing but a second command. |
+| A cart's first sale does not look up earlier ones | With a day's names that look-up can read the disk. It is still made if either range has a gap. |
+| Expiries are paced by their lateness | The old pace grew only while answers took under 15 ms, or callers waited for the driver. Neither holds under load or at a distance, so expiries starved. |
+
+## What an independent review found
+
+- **A cart that was named like one of its keys made replicas differ.** The record and the row were two changes of one key at one logical time, and the history kept either. They are now one change, and an assertion checks every change.
+- **An export showed half a cart.** It took a line back to its moment by events, and an adoption has none. It now reads the changes, which also tell a line from a single hold of the same name.
+
+We found two more while writing tests. A record that a recovery ended as lost was stored without that flag, since only a doubt carried it. And a restore from a base of format 10 gave a
+range of that format embedded records, on which the next command would have stopped the node.
