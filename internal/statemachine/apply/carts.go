@@ -266,15 +266,16 @@ func (m *Machine) writeInternal(call *command.Call) error {
 		return err
 	}
 	now := &m.carts.local.Now
-	m.carts.isFollowed = true
+	if m.carts.isFollowed = true; c.Op == command.CartMend {
+		r.StoreLines(m.moment()) // before any step, which would take the lines for embedded until the request ends
+	}
 	switch m.beginSteps(call.Key, nil); c.Op {
 	case command.CartNote:
 		m.takeNote(call, r)
 	case command.CartTend:
 		r.Tend(c.N == command.LinesAreSilent, *now)
 	case command.CartMend:
-		r.StoreLines(*now)
-		m.advance()
+		r.StoreLines(*now) // a record without lines has just been embedded again
 		r.Mend(c.Value, *now)
 	}
 	m.advance()

@@ -135,3 +135,13 @@ func TestACartThatIsNamedLikeItsKeyMakesOneChangeOfThatKey(t *testing.T) {
 	}
 	n.expectReplayToAgree()
 }
+
+func TestAMendThatIsFirstToMeetAnEmbeddedCartInDoubtStoresItsLines(t *testing.T) {
+	n := oneStore(t)
+	n.expect(n.request("cart", withLines(command.CartReserve, 1, "k", 2)), "0")
+	n.loseCommands("cart")
+	n.send(n.request("cart", command.Command{Op: command.CartMend, Value: "z"}))
+	n.drive("cart")
+	n.expectOfCart("cart", command.Command{Op: command.CartRelease}, "0")
+	n.expect(n.request("k", counts), "100")
+}

@@ -1,6 +1,7 @@
 package carts
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"strings"
@@ -218,7 +219,9 @@ func (l *Local) visit(r *Record, it *Item) *Visit {
 		l.Visits = slices.Insert(l.Visits, i, Visit{Key: it.Key})
 	}
 	v := &l.Visits[i]
-	if v.isLoaded {
+	if v.isLoaded && v.After.IsEmbedded != r.Embedded {
+		panic(fmt.Sprintf("the line on %q is both embedded and stored in one request: %+v", it.Key, *r))
+	} else if v.isLoaded {
 		return v
 	}
 	mayHaveSold := r.HasReceipts || r.Doubt != Doubt{} || !r.Embedded && it.Sell != 0
