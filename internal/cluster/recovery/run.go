@@ -223,6 +223,9 @@ func (r *Run) freeze(before *census, silent []keyspace.NodeID) (Survey, error) {
 //
 // A node refuses a plan if it finds that a replica which the plan needs is damaged. The next plan passes that one over.
 func (r *Run) prepare(confirmed *Proposal) (_ *Proposal, offered []keyspace.Lineage, _ error) {
+	// A new freeze drops any plan that an interrupted run has left, though an absent node may have entered its lineage.
+	// The confirmed plan's is later than that one, and so must be that of the plan that counts.
+	r.drawn.Lineage = confirmed.Plan.Lineage
 	s, err := r.freeze(confirmed.census, confirmed.silent)
 	for err == nil {
 		if confirmed, err = r.planFrozen(s, confirmed); err != nil {

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
-const (
-	// maxWait is how long a call waits for a cart before its router is told to ask again.
-	// A router avoids a node that has owed it an answer for 400 ms, and has said nothing.
-	maxWait = 200 * time.Millisecond
-	// A cart takes about cartBytes in memory, and itemBytes for each line, besides its encoding and its keys.
-	cartBytes, itemBytes = 400, 96
-)
+// maxWait is how long a call waits for a cart before its router is told to ask again. A router avoids a node that has owed
+// it an answer for 400 ms, and has said nothing. A step in another region takes a trip there, and one to its majority.
+var maxWait = roundtrip.Wait{Near: 200 * time.Millisecond, Trips: 2}
+
+// A cart takes about cartBytes in memory, and itemBytes for each line, besides its encoding and its keys.
+const cartBytes, itemBytes = 400, 96
 
 // cart is a record that is not settled, and how far its step has got.
 type cart struct {
@@ -132,7 +132,7 @@ func (d *Driver) addWaiter(c *cart, call *command.Call) {
 	if len(c.waiters) == 0 {
 		c.place, d.awaited = len(d.awaited), append(d.awaited, c)
 	}
-	c.waiters = append(c.waiters, waiter{call, d.now + maxWait})
+	c.waiters = append(c.waiters, waiter{call, d.now + d.longestWait})
 }
 
 // answerWaiters gives the calls that a record has accepted their answers, now that it is settled.

@@ -43,12 +43,14 @@ func (r *listedKeys) survey(_ carts.Scope, done func(carts.Survey)) {
 	done(carts.Survey{Soon: slices.Clone(r.waiting)})
 }
 
+func near() time.Duration { return 0 }
+
 func TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed(t *testing.T) {
 	const crowd, fitting, withdrawn, keyBytes = 4000, 1500, 100, 4
 	const maxBytes = 2 * fitting * (docketItemBytes + keyBytes)
 	w := world.New(1, nil)
 	rt, r := w.Spawn(0), new(listedKeys)
-	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: maxBytes})
+	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: maxBytes, RoundTrip: near})
 	for i := range crowd {
 		subject := carts.Subject{Key: fmt.Sprintf("%0*d", keyBytes, i), Row: true}
 		r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: rt.Now() + 5*time.Second})

@@ -38,6 +38,8 @@ type Config struct {
 	Runtime sched.Runtime
 	Workers sched.Pool
 	Router  Router
+	// RoundTrip returns that to the farthest neighbour. It must not block.
+	RoundTrip func() time.Duration
 	// MaxBytes is the memory of unsettled carts at which new ones are refused. Expiries wait at half of it.
 	// Endings are refused at twice as much. Stalled carts, appointments and dockets may each take as much again.
 	MaxBytes int64
@@ -60,6 +62,7 @@ type Driver struct {
 
 	// These belong to the worker.
 	now         time.Duration
+	longestWait time.Duration // maxWait, as of the last tick
 	spare       inbox
 	ranges      map[keyspace.RangeID]*ledRange
 	awaited     []*cart // those that have waiters
@@ -116,7 +119,7 @@ func (led *ledRange) blamesLines(name string, now time.Duration) bool {
 
 // New returns a Driver that leads nothing.
 func New(cfg Config) *Driver {
-	d := &Driver{cfg: cfg, ranges: map[keyspace.RangeID]*ledRange{}, tallies: map[keyspace.RangeID]*tally{}}
+	d := &Driver{cfg: cfg, longestWait: maxWait.Near, ranges: map[keyspace.RangeID]*ledRange{}, tallies: map[keyspace.RangeID]*tally{}}
 	d.serial, d.sender.driver, d.stalls.driver = sched.NewSerial(cfg.Workers, d.run), d, d
 	return d
 }
@@ -278,7 +281,7 @@ func (d *Driver) tick(at time.Duration) {
 	if d.tickAt != at {
 		return // an earlier tick took this one's place
 	}
-	d.tickAt, d.tickedAt = 0, d.now
+	d.tickAt, d.tickedAt, d.longestWait = 0, d.now, maxWait.At(d.cfg.RoundTrip())
 	d.dismissOverdueWaiters()
 	d.stalls.probe()
 }
