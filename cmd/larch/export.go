@@ -86,7 +86,7 @@ func writeWhole(path string, write func(io.Writer) error) error {
 		return err
 	}
 	defer os.Remove(partial.Name())
-	if err := errors.Join(write(partial), partial.Sync(), partial.Close()); err != nil {
+	if err := errors.Join(write(&syncingWriter{file: partial}), partial.Sync(), partial.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(partial.Name(), path); err != nil {
@@ -111,4 +111,19 @@ func replaceable(path string) (string, os.FileMode, error) {
 	}
 	path, err = filepath.EvalSymlinks(path)
 	return path, info.Mode().Perm(), err
+}
+
+// syncingWriter syncs a file as it grows. One sync of a whole export would hold up those of a node on the same disk.
+type syncingWriter struct {
+	file     *os.File
+	unsynced int
+}
+
+func (w *syncingWriter) Write(p []byte) (int, error) {
+	const syncBytes = 2 << 20
+	n, err := w.file.Write(p)
+	if w.unsynced += n; w.unsynced >= syncBytes && err == nil {
+		w.unsynced, err = 0, w.file.Sync()
+	}
+	return n, err
 }
