@@ -30,7 +30,7 @@ var _ = register([]bug{
 		{"multiraft/replica/leadership.go", "l.r.step(forgeFollowerAlive(", "_ = (forgeFollowerAlive("},
 	}},
 	{name: "slow-chunk-sent-again", unit: "multiraft/snapshot", edits: []edit{
-		{"multiraft/snapshot/sender.go", "o.reminder())", "o.message)"},
+		{"multiraft/snapshot/sender.go", "s.transmit(o, o.reminder())", "s.transmit(o, o.reminder()); for _, c := range o.unanswered { s.transmit(o, c.message) }"},
 	}},
 	{name: "snapshots-share-their-places", unit: "multiraft/snapshot", edits: []edit{
 		{"multiraft/snapshot/sender.go", "l.node == t.To.Node", "true"},

@@ -17,15 +17,15 @@ type pacer struct {
 	places map[uint32]chan time.Time
 }
 
-func (p *pacer) placesOf(node uint32) chan time.Time {
+func (p *pacer) placesOf(node uint32, count int) chan time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.places == nil {
 		p.places = map[uint32]chan time.Time{}
 	}
 	if p.places[node] == nil {
-		p.places[node] = make(chan time.Time, partsPerNode)
-		for range partsPerNode {
+		p.places[node] = make(chan time.Time, count)
+		for range count {
 			p.places[node] <- time.Time{}
 		}
 	}
@@ -34,7 +34,11 @@ func (p *pacer) placesOf(node uint32) chan time.Time {
 
 // inTurn calls copyPart once a node has a free place. Unless bytesPerSec is zero, it keeps the node to that rate.
 func (p *pacer) inTurn(ctx context.Context, node uint32, bytesPerSec int64, copyPart func() (int64, error)) error {
-	places := p.placesOf(node)
+	count := partsPerNode
+	if bytesPerSec > 0 { // a part's size is known only once it has been read
+		count = 1
+	}
+	places := p.placesOf(node, count)
 	next := <-places
 	defer func() { places <- next }()
 	if err := sleep(ctx, time.Until(next)); err != nil {
@@ -43,7 +47,7 @@ func (p *pacer) inTurn(ctx context.Context, node uint32, bytesPerSec int64, copy
 	began := time.Now()
 	bytes, err := copyPart()
 	if bytesPerSec > 0 {
-		next = began.Add(time.Duration(partsPerNode*bytes) * time.Second / time.Duration(bytesPerSec))
+		next = began.Add(time.Duration(bytes) * time.Second / time.Duration(bytesPerSec))
 	}
 	return err
 }
