@@ -37,6 +37,7 @@ const (
 	RangeThawed     Event = "range-thawed"     // the merge was aborted
 	MergeStarting   Event = "merge-starting"   // the right replica has stopped, and nothing is written yet
 	HoldsPostponed  Event = "holds-postponed"  // the slower range's clock has leapt
+	ClockSkipped    Event = "clock-skipped"    // ahead of a merge
 	MergeCommitted  Event = "merge-committed"  // the batch is in the store; the right group still has its keys
 	ReplicaStranded Event = "replica-stranded" // it cannot apply a merge, and needs a snapshot
 )

@@ -115,6 +115,7 @@ func drawHost(w *world.World) host.Tuning {
 	t.FlushPeriod = w.Spread(time.Second, 30*time.Second)
 	t.SnapshotChunkBytes = world.Pick(w, 200, 2000, 1<<20)
 	t.Outliers.ProbeRate = world.Pick(w, 1, t.Outliers.ProbeRate)
+	t.LeapHolds = world.Pick(w, 0, t.LeapHolds)
 	t.ChoreBytesPerSec = world.Pick[int64](w, 100<<10, 100<<20)
 	return t
 }

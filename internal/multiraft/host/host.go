@@ -111,6 +111,8 @@ type Tuning struct {
 	MergeBytes         int64  // likewise
 	SnapshotChunkBytes int
 	ChoreBytesPerSec   int64 // see chores.Config
+	// LeapHolds is the most live holds that a merge moves in its own entry. A range with more skips ahead of the merge.
+	LeapHolds int
 	// FeignNoRoom treats half of all snapshots as if they fitted only in place of the old state. It gains nothing, and is
 	// for the simulator, whose ranges are too small to need that: see journal/headroom.md.
 	FeignNoRoom bool
@@ -142,7 +144,8 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 1 << 20, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		CompareRangeRate: 25, CompareNodeRate: 2000, PipelineCommands: lookaheadWrites,
-		SnapshotChunkBytes: 128 << 10, ChoreBytesPerSec: 256 << 20, Outliers: liveness.DefaultTuning(),
+		SnapshotChunkBytes: 128 << 10, ChoreBytesPerSec: 256 << 20, LeapHolds: 1000,
+		Outliers: liveness.DefaultTuning(),
 	}
 }
 

@@ -7,12 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/calendar"
 )
@@ -20,6 +22,7 @@ import (
 // This file is the leader's part in a merge; absorb.go is each replica's. One node leads both ranges, and has them
 // take these steps:
 //
+//  0. If their clocks differ and the slower has many live holds, that one skips ahead, and a later attempt goes on.
 //  1. Every member confirms that its two replicas are at the present epochs, that their files keep to their own sides,
 //     and that this is flushed. Both ranges serve meanwhile.
 //  2. The right range freezes. Every member confirms that it has applied the freeze, and that its log durably says so.
@@ -37,7 +40,7 @@ var (
 	errUnconfirmed = errors.New("a replica is down, is behind, or is still compacting after a split; see larch status")
 	errLongLeap    = errors.New("the clocks did not meet, and too many holds are live to be moved quickly")
 	errManyHolds   = fmt.Errorf("%w: their clocks differ, and too many holds are live to be moved quickly; "+
-		"try again when fewer are", ErrUnmergeable)
+		"try again when fewer are, or after larch upgrade finalize", ErrUnmergeable)
 	errManySectors = fmt.Errorf("%w: they have lately been made of too many others; try again in an id window",
 		ErrUnmergeable)
 	errMending = fmt.Errorf("%w: one has lately been recovered, and its lost sales could no longer be found; "+
@@ -54,6 +57,8 @@ const (
 	maxFrozenPatience = 2 * time.Second
 	// maxSectors bounds those of a merged range, all of which are in its Meta.
 	maxSectors = 256
+	// leapCartBytes of carts and lines can be scanned in a few milliseconds.
+	leapCartBytes = 1 << 20
 	// closeClocks is the difference up to which a merge is timed so that neither range has to leap.
 	closeClocks = calendar.Grain / 2
 )
@@ -134,16 +139,18 @@ func (m *merger) after(d time.Duration, f func()) {
 func (m *merger) inspect(t *mergeAttempt) {
 	now, next := m.host.cfg.Runtime.Now(), m.then(t, func(t *mergeAttempt) { m.poll(t, readyPeriod, readyPatience) })
 	leftAhead := t.left.applier.shared.Load().ClockAt(now) - t.right.applier.shared.Load().ClockAt(now)
-	t.left.inspect(&t.terms.LeftMark, -leftAhead > closeClocks, func(err error) {
-		t.right.inspect(&t.terms.RightMark, leftAhead > closeClocks, func(other error) { next(cmp.Or(err, other)) })
+	t.left.inspect(&t.terms.LeftMark, -leftAhead, func(err error) {
+		t.right.inspect(&t.terms.RightMark, leftAhead, func(other error) { next(cmp.Or(err, other)) })
 	})
 }
 
-func (g *group) inspect(mark *ticks.Mark, mustLeap bool, done func(error)) {
+// inspect takes the mark of a range whose clock is so far behind its neighbour's, or says why it cannot merge now.
+// If that is for its holds, it begins a Skip.
+func (g *group) inspect(mark *ticks.Mark, behind time.Duration, done func(error)) {
 	g.applier.do(func() (err error) {
 		machine, isQuick := g.applier.machine, true
-		if machine != nil && mustLeap {
-			isQuick, err = machine.CanLeap()
+		if machine != nil && behind > closeClocks && !machine.Meta().Skipping.IsPending() {
+			isQuick, err = g.host.leapsQuickly(machine)
 		}
 		switch {
 		case machine == nil || err != nil:
@@ -151,8 +158,12 @@ func (g *group) inspect(mark *ticks.Mark, mustLeap bool, done func(error)) {
 		case machine.Meta().FloorHeldUntil != 0: // the merged range would have the higher of the two floors
 			g.do((*replica.Replica).TellTime) // only an entry ends that period
 			done(errMending)
-		case !isQuick:
+		case machine.Meta().Skipping.IsPending():
+			done(calendar.ErrSkipping)
+		case !isQuick && machine.Meta().Format < formats.V11:
 			done(errManyHolds)
+		case !isQuick:
+			g.beginSkip(machine.SkipCommand(behind), done)
 		case len(machine.Meta().Sectors) >= maxSectors/2:
 			done(errManySectors)
 		default:
@@ -160,6 +171,21 @@ func (g *group) inspect(mark *ticks.Mark, mustLeap bool, done func(error)) {
 			done(nil)
 		}
 		return err
+	})
+}
+
+// leapsQuickly reports whether a merge's own entry could move a range's holds. Finding them takes a scan of its carts
+// and lines, so from format 11 a range with many of those is not even asked.
+func (h *Host) leapsQuickly(m *apply.Machine) (bool, error) {
+	if isLarge := m.Holds() > h.cfg.LeapHolds || m.Shared().CartBytes() > leapCartBytes; isLarge && m.Meta().Format >= formats.V11 {
+		return false, nil
+	}
+	return m.CanLeap()
+}
+
+func (g *group) beginSkip(cmd entry.AdminCommand, done func(error)) {
+	within(g, done, func(r *replica.Replica) {
+		r.ProposeAdmin(cmd, func(err error) { done(cmp.Or(err, calendar.ErrSkipping)) })
 	})
 }
 
@@ -288,11 +314,17 @@ func (m *merger) inspectLeaper(t *mergeAttempt, leaper *group) {
 		t.mayLeap = leaper
 		m.commit(t)
 	})
-	leaper.inspect(new(ticks.Mark), true, func(err error) {
-		if errors.Is(err, errManyHolds) {
-			err = errLongLeap // the next attempt may need no leap
+	leaper.applier.do(func() (err error) {
+		isQuick := false
+		if machine := leaper.applier.machine; machine != nil {
+			isQuick, err = m.host.leapsQuickly(machine)
 		}
-		next(err)
+		if isQuick && err == nil {
+			next(nil)
+		} else {
+			next(errLongLeap) // the next attempt may need no leap
+		}
+		return err
 	})
 }
 

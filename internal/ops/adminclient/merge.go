@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/ops/adminpb"
+	"github.com/larchkv/larch/internal/storage/calendar"
 )
 
 // Merge removes the boundary at each key, whoever made it, and returns how many of the keys were boundaries.
@@ -43,6 +45,9 @@ func (c *Client) Merge(ctx context.Context, keys []string) (merged int, _ error)
 		done, err := r.atLeaders(ctx, adminpb.AdminClient.Merge, led, round)
 		if obstacle = cmp.Or(err, obstacle); errors.Is(err, ErrRefused) {
 			return 0, err
+		}
+		if err != nil && strings.Contains(err.Error(), calendar.ErrSkipping.Error()) { // which takes a busy store a while
+			progress = time.Now()
 		}
 		if done == 0 {
 			if err := pause(ctx); err != nil {

@@ -27,6 +27,8 @@ func (m *Machine) applyAdmin(e *entry.Entry) (Effect, error) {
 		return m.split(cmd)
 	case preparesSplit(cmd, d):
 		return m.prepareSplit(cmd)
+	case cmd.Kind == entry.Skip:
+		return Effect{Refused: !m.beginSkip(cmd.Skip)}, nil
 	case cmd.Kind == entry.Merge:
 		return m.merge(e.Header, cmd.Merge)
 	case cmd.ChangesDescriptor():
@@ -223,6 +225,8 @@ func (m *Machine) ApplyTail(tail []*pb.Entry) error {
 		case cmd.Kind == entry.Resize && d == whole: // as a replica would that knew it to be committed
 			_, err = m.applyAdmin(&e)
 		case outdated(cmd, d):
+		case cmd.Kind == entry.Skip:
+			m.beginSkip(cmd.Skip)
 		case splits(cmd, d) && whole.Contains(cmd.Key):
 			m.meta.Range = own
 			err = m.partCarts(cmd.Key)

@@ -43,8 +43,8 @@ type cartScratch struct {
 	entryBytes int
 }
 
-func (m *Machine) moment() carts.Moment {
-	return carts.Moment{Clock: m.meta.Clock, Time: m.meta.Logical, Format: m.meta.Format}
+func (m *Machine) moment(name string) carts.Moment {
+	return carts.Moment{Clock: m.meta.Clock, Time: m.meta.Logical, Format: m.meta.Format, Skip: m.skipOfCart(name)}
 }
 
 // loadCart returns the record of a name. It is valid until the next is loaded.
@@ -74,7 +74,7 @@ func (m *Machine) loadCart(name string) (*carts.Record, error) {
 	if m.meta.Format < formats.V11 {
 		s.record.MayHaveLost(m.meta.LostAfter(name, s.record.Step))
 	} else if doubt, isNew := newDoubt(&m.meta, name, &s.record.Record); isNew {
-		s.unchecked = s.record.Distrust(doubt, m.moment())
+		s.unchecked = s.record.Distrust(doubt, m.moment(name))
 	} else { // any doubt of format 10 was of a recovery that lost nothing
 		s.record.LostAfter, s.record.HasLostSale = 0, false
 	}
@@ -316,7 +316,7 @@ func (m *Machine) readCart(call *command.Call, began time.Duration) (command.Res
 		return command.Result{}, errOverdue
 	}
 	cart := r.Show()
-	cart.MillisLeft = rules.MillisLeft(r.Expiry(), m.runningClock(), m.meta.Format)
+	cart.MillisLeft = rules.MillisLeft(m.skipOfCart(call.Key).Back(r.Expiry()), m.runningClock(), m.meta.Format)
 	result := command.Result{Found: true, Value: wire.View(cart.Append(nil)), Items: r.Leftovers.Items()}
 	if !call.Commands[0].Fits(result.Size()) {
 		return command.Result{Found: true, More: true, N: int64(result.Size())}, nil

@@ -31,6 +31,7 @@ type HoldsPage struct {
 	format        formats.Version
 	// The range's clock says which holds are live, and its running clock how long they have left.
 	clock, runningClock time.Duration
+	skipping            statedb.Skipping
 
 	yield   func()
 	visited int // pairs
@@ -57,6 +58,7 @@ func (m *Machine) OpenHolds(call *command.Call, began time.Duration) (*HoldsPage
 	}
 	l := &HoldsPage{call: call, format: m.meta.Format, clock: m.meta.Clock, runningClock: m.runningClock()}
 	if row.Expiring() > 0 {
+		l.skipping = m.meta.Skipping
 		l.ids = m.trees.Excerpt(statedb.IDs, statedb.IDBounds(call.Key, ""))
 	}
 	if row.Embedded > 0 {
@@ -157,7 +159,7 @@ func (l *HoldsPage) eachSingle(after string, visit func(command.Item) bool) erro
 			return malformed == nil
 		}
 		_, id := statedb.SplitName(name)
-		left := rules.MillisLeft(h.Deadline, l.runningClock, l.format)
+		left := rules.MillisLeft(l.skipping.For(statedb.IDs, name).Back(h.Deadline), l.runningClock, l.format)
 		return visit(command.Item{Key: strings.Clone(id), N: h.Outcome.N, M: left})
 	})
 	return errors.Join(err, malformed)

@@ -44,10 +44,10 @@ func (h *home) Shelf(key string, withLine, withSales bool) carts.Shelf {
 // beginSteps starts a request on the record that was loaded last. q is nil unless it is a caller's.
 func (m *Machine) beginSteps(name string, q *carts.Request) {
 	s := &m.carts
-	if s.local.Now = m.moment(); m.meta.Format >= formats.V11 {
+	if s.local.Now = m.moment(name); m.meta.Format >= formats.V11 {
 		// The ids that a name with a hold keeps on its keys are written only by writeLine.
 		s.home = home{m: m, cart: name, isClosed: command.HoldOf(name) != ""}
-		s.local.Begin(&s.record.Record, s.step, q, &s.home, m.moment())
+		s.local.Begin(&s.record.Record, s.step, q, &s.home, s.local.Now)
 	} else { // a restore can give a range later records than its format, which it keeps until its leader switches it
 		s.record.StoreLines(s.local.Now)
 	}

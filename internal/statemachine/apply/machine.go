@@ -185,6 +185,11 @@ func (m *Machine) applyTimeAndWrites(e *entry.Entry, calls []*command.Call) erro
 		}
 	}
 	m.advanceTime(e.Header)
+	if m.meta.Skipping.IsPending() {
+		if err := m.goOnSkipping(); err != nil {
+			return err
+		}
+	}
 	return m.writeAll(&e.Requests, calls)
 }
 
@@ -248,15 +253,19 @@ func (m *Machine) runningClock() time.Duration {
 const recordPeriod = time.Second
 
 // Due returns the local time by which the range needs another entry, even an empty
-// one, to record its clock or to expire a hold. It is zero if it needs none.
+// one, to record its clock, to expire a hold or to go on with a Skip. It is zero if it needs none.
 func (m *Machine) Due() time.Duration {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const slack = 200 * time.Millisecond
 	expiry, live := m.meta.Expiries.Next(m.meta.Clock)
+	due := expiry + slack
+	if m.meta.Skipping.IsPending() && (!live || m.skipDue() < due) {
+		due, live = m.skipDue(), true
+	}
 	if !live || m.meta.Range.IsFrozen() {
 		return 0
 	}
-	expireAt := max(m.runsFrom+expiry-m.meta.Clock+slack, 1)
+	expireAt := max(m.runsFrom+due-m.meta.Clock, 1)
 	return min(expireAt, (m.clockAt + recordPeriod).Truncate(recordPeriod))
 }
 

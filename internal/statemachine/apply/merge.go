@@ -74,6 +74,9 @@ func (m *Machine) merge(header entry.Header, terms *entry.MergeTerms) (Effect, e
 	right.Close()
 	header.Elapsed, header.Mark = terms.FrozenFor, ticks.Mark{} // those two were about the left range's clock
 	right.advanceTime(header)
+	if err := cmp.Or(m.skipAtOnce(), right.skipAtOnce()); err != nil {
+		return Effect{}, err
+	}
 	forgotten := m.shareTicks(right.Machine, terms)
 	if err := cmp.Or(m.upgradeTo(right.meta.Format), right.upgradeTo(m.meta.Format)); err != nil {
 		return Effect{}, err

@@ -267,14 +267,14 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row) (co
 	result := rules.WriteStock(c, row, &after.Outcome)
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
-		after.LastUntil(rules.Deadline(c, m.meta.Clock, m.meta.Format))
+		after.LastUntil(m.holdDeadline(c))
 		m.putHold(after)
 		err = m.holds.Move(key, row, before, after)
 	case after.Outcome.Op == 0: // the id is unused, and stays so
 	case after == before:
 		m.event(observe.RepeatAnswered)
 	case after.Outcome.Fate == rules.Live:
-		after.LastUntil(rules.Deadline(c, m.meta.Clock, m.meta.Format))
+		after.LastUntil(m.holdDeadline(c))
 		m.putHold(after)
 		err = m.holds.Add(key, row, after)
 	default:

@@ -10,7 +10,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
-	"github.com/larchkv/larch/internal/statemachine/rules"
 )
 
 // Digest stands for a command's op and arguments, so that a repeat can be told from a conflict. It is never zero.
@@ -191,7 +190,7 @@ func (r *Record) reserve(q *Request, at Moment) (command.Result, Verdict) {
 	if q.Op == command.CartSource {
 		r.beginPlan(q.Value)
 	}
-	r.Change, r.ChangeDeadline = q.version(), rules.Deadline(q.Command, at.Clock, at.Format)
+	r.Change, r.ChangeDeadline = q.version(), at.deadline(q.Command)
 	return r.beginChange(at)
 }
 
@@ -212,7 +211,7 @@ func (r *Record) adjust(q *Request, at Moment) (command.Result, Verdict) {
 		r.item(l.Key).Want = -l.Quantity
 	}
 	r.Adjustment, r.Tried.Digest = true, q.Digest // a repeat must be known even if this one expires undecided
-	r.Change, r.ChangeDeadline = Version{1, q.Digest}, rules.Deadline(&adjustmentTTL, at.Clock, at.Format)
+	r.Change, r.ChangeDeadline = Version{1, q.Digest}, at.deadline(&adjustmentTTL)
 	return r.beginChange(at)
 }
 
@@ -240,7 +239,7 @@ func (r *Record) extend(q *Request, at Moment) (command.Result, Verdict) {
 	case r.InForce.Number == 0: // as for a hold that was refused
 		return answer(command.NoHold)
 	}
-	r.Deadline = max(r.Deadline, rules.Deadline(q.Command, at.Clock, at.Format))
+	r.Deadline = max(r.Deadline, at.deadline(q.Command))
 	return answer(command.OK)
 }
 

@@ -10,6 +10,8 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/calendar"
 )
 
 // Record is a cart or an adjustment. The zero Record is a name that has not been used.
@@ -127,6 +129,12 @@ type Moment struct {
 	Clock  time.Duration       // the range's
 	Time   command.LogicalTime // later than that of any earlier write to the range
 	Format formats.Version     // the range's
+	Skip   calendar.Skip       // for which the record's deadlines must allow
+}
+
+// deadline returns the one that a command's ttl asks for.
+func (at Moment) deadline(c *command.Command) time.Duration {
+	return at.Skip.Over(rules.Deadline(c, at.Clock, at.Format))
 }
 
 // Awaited reports whether the driver must send the line its write.
@@ -198,7 +206,7 @@ func (r *Record) Tend(linesAreSilent bool, at Moment) {
 	case linesAreSilent:
 		r.end(command.CartExpired, at)
 	default:
-		r.ChangeDeadline = (at.Clock + reprieve).Truncate(time.Millisecond)
+		r.ChangeDeadline = at.Skip.Over((at.Clock + reprieve).Truncate(time.Millisecond))
 	}
 }
 

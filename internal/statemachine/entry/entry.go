@@ -18,6 +18,7 @@ import (
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/format8"
+	"github.com/larchkv/larch/internal/storage/calendar"
 )
 
 // Header is how time gets into the log, where every replica reads it alike.
@@ -81,6 +82,13 @@ const Upgrade Kind = 32
 // It also uses Epoch and Matched. It is new in format 11.
 const PrepareSplit Kind = 33
 
+// Skip has the range's clock leave out a stretch, so long after the entry as its At says. It also uses Epoch.
+// It is new in format 11.
+const Skip Kind = 40
+
+// skipTag is that of AdminCommand.Skip.
+const skipTag byte = 40
+
 // matchedTag is that of AdminCommand.Matched.
 const matchedTag byte = 33
 
@@ -104,6 +112,7 @@ type AdminCommand struct {
 	Awaited bool  // by an operator, and so not to be left until the node has time
 	// Matched is an index up to which every member has the log.
 	Matched uint64
+	Skip    calendar.Skip
 
 	Automatic bool // no operator has asked for the split
 	Freeze    keyspace.Freeze
@@ -237,6 +246,9 @@ func (c *AdminCommand) appendOptional(b []byte) []byte {
 	if c.Kind == Merge {
 		b = c.Merge.append(append(b, mergeTag))
 	}
+	if c.Kind == Skip {
+		b = wire.Int(wire.Int(append(b, skipTag), c.Skip.At), c.Skip.By)
+	}
 	b = wire.OptionalUint(b, formatTag, c.Format)
 	b = wire.OptionalUint(b, matchedTag, c.Matched)
 	return wire.EndOptional(b, start)
@@ -249,6 +261,8 @@ func (c *AdminCommand) readOptional(r *wire.Reader) {
 			c.Change.Voters = append(c.Change.Voters, keyspace.NodeID(r.Uint()))
 		case formatTag:
 			c.Format = formats.Version(r.Uint())
+		case skipTag:
+			c.Skip = calendar.Skip{At: time.Duration(r.Int()), By: time.Duration(r.Int())}
 		case matchedTag:
 			c.Matched = r.Uint()
 		case automaticTag:
@@ -330,7 +344,7 @@ func Decode(e *pb.Entry) (Entry, error) {
 	switch out.Kind {
 	case Writes:
 		out.Requests = r
-	case Split, PrepareSplit, Change, Checksum, Resize, Upgrade, Freeze, Thaw, Merge, AbortMerge:
+	case Split, PrepareSplit, Skip, Change, Checksum, Resize, Upgrade, Freeze, Thaw, Merge, AbortMerge:
 		out.readOptional(&r)
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change.Step, out.Change.Node = keyspace.Step(r.Uint()), keyspace.NodeID(r.Uint())

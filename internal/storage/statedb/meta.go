@@ -78,6 +78,8 @@ type Meta struct {
 	Parting Parting
 	// Seam, unless it is empty, is the boundary that a merge has just removed. No cart is yet local across it.
 	Seam string
+	// Skipping is a stretch that the Clock is about to leave out, ahead of a merge. Both halves of a split go on with it.
+	Skipping Skipping
 
 	Bytes     int64  // of the rows
 	Estimated bool   // a split has halved that blindly
@@ -127,6 +129,7 @@ const (
 	hasEmbeddedTag byte = iota + 40
 	partingTag
 	seamTag
+	skippingTag
 )
 
 // formatTag is written first, so that a build which cannot read the rest can still say why.
@@ -172,6 +175,9 @@ func (m *Meta) Append(b []byte) []byte {
 		b = s.append(append(b, sectorTag))
 	}
 	b = wire.OptionalFlag(b, hasEmbeddedTag, m.HasEmbedded)
+	if m.Skipping.IsPending() {
+		b = m.Skipping.append(append(b, skippingTag))
+	}
 	if m.Parting.Key != "" {
 		b = m.Parting.append(append(b, partingTag))
 	}
@@ -265,6 +271,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Sectors = append(m.Sectors, readSector(r))
 	case hasEmbeddedTag:
 		m.HasEmbedded = true
+	case skippingTag:
+		m.Skipping = readSkipping(r)
 	case partingTag:
 		m.Parting = readParting(r)
 	case seamTag:
