@@ -42,9 +42,8 @@ func runBeside(dir string) {
 	c := &cluster{dir: dir}
 	file := c.writeRows()
 	shop := exec.Command(*binary, append([]string{
-		"bench", "--local", "--dir", dir, "--profile", "larchmont", "--split-stores", "--json", "--interval", "1s",
+		"bench", "--local", "--dir", dir, "--profile", "larchmont", "--json", "--interval", "1s",
 		"--rate", strconv.Itoa(*besideRate), "--duration", besideFor.String(),
-		"--node-flag=--split-size=8GiB", "--node-flag=--tune", "--node-flag=split-rate=0",
 	}, flag.Args()...)...)
 	var report bytes.Buffer
 	shop.Stdout = &report
