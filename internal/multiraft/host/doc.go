@@ -33,6 +33,6 @@
 //	snapshots      snapshots; vacancy, for one that fits only in place of the old state
 //	merges         merge on the leader, and absorb on every replica; mergemessages, parking
 //	operations     admin, for splits and changes of members; verify, upgrade, excuses; image, for backups
-//	chores         janitor, flusher, compactor, warmer, marks, neighbours
-//	resources      memory, disk, history, health
+//	housekeeping   janitor, flusher, compactor, warmer, marks, neighbours
+//	resources      memory, disk, logloan, history, health; chores, for the work that takes what callers leave
 package host

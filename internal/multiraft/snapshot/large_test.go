@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -135,5 +136,19 @@ func TestChunksThatAreLostRepeatedOrOvertakenAreStagedOnceAndInOrder(t *testing.
 		return 1
 	}
 	f.send()
+	f.arrivesWhole()
+}
+
+// Three other chores leave a move a quarter of the rate, at which it would take twenty minutes.
+func TestALongMoveGetsAheadOfOtherChores(t *testing.T) {
+	f := newLargeFixture(t, 4<<10)
+	f.moveFar()
+	for _, k := range []chores.Kind{chores.Import, chores.Scan, chores.Backup} {
+		f.from.cfg.Chores.Run(k, func() (bytes int, last bool) { return 256, f.count("installed") > 0 })
+	}
+	f.send()
+	if f.Run(10 * time.Minute); f.count("installed") != 1 {
+		t.Errorf("after %d chunks: %q", f.chunks, f.events)
+	}
 	f.arrivesWhole()
 }

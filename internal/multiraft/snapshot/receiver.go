@@ -135,7 +135,7 @@ func (r *receiver) goOn(in *incoming) {
 	}
 	in.awaitsTurn = true
 	self, _ := in.offered.Member(in.replica)
-	chore := r.cfg.KindOf(in.offered, self)
+	chore := r.cfg.kindOf(in.offered, self, in.lasted)
 	stage := func() (bytes int) {
 		body := in.arrived[in.wanted]
 		delete(in.arrived, in.wanted)

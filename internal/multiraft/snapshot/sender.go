@@ -213,7 +213,7 @@ func (s *sender) goOn(o *outgoing) {
 		return
 	}
 	o.awaitsTurn = true
-	chore := s.cfg.KindOf(o.Range, o.To)
+	chore := s.cfg.kindOf(o.Range, o.To, o.lasted)
 	s.cfg.Chores.Await(chore, chores.Cost{}, s.whileActive(o, func() {
 		o.awaitsTurn = false
 		var err error

@@ -50,6 +50,8 @@ const (
 	transferTimeout = 4 * time.Second
 	// maxPatience bounds the time for which a silent transfer keeps its files on both disks.
 	maxPatience = 2 * time.Minute
+	// A move ranks as a repair after longMove. Its sender keeps the log meanwhile, and can do so only for some minutes.
+	longMove = time.Minute
 	// maxPreparing is for how long a sender that waits for its apply queue says so.
 	maxPreparing = 15 * time.Second
 )
@@ -58,6 +60,15 @@ const (
 // To begin again would take as long, so waiting at most doubles the loss.
 func patience(lasted time.Duration) time.Duration {
 	return min(max(lasted, transferTimeout), maxPatience)
+}
+
+// kindOf returns the kind of chore that a member's snapshot is, once it has been getting on for so long.
+func (cfg *Config) kindOf(d *keyspace.Descriptor, to keyspace.Member, lasted time.Duration) chores.Kind {
+	k := cfg.KindOf(d, to)
+	if k == chores.Move && lasted > longMove {
+		return chores.Repair
+	}
+	return k
 }
 
 // Outcome is how a transfer ended. The numbers are part of the wire format.
