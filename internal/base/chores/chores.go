@@ -249,6 +249,13 @@ func (b *Budget) sample(now time.Duration) sample {
 	return sample{now, b.cfg.CPUTime(), b.cfg.Commands()}
 }
 
+// HasCallers reports whether the node had callers when a chore last took a turn.
+func (b *Budget) HasCallers() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.cfg.Runtime.Now() < b.callersUntil
+}
+
 // Backlog returns about how long a piece of that cost would wait for its turn, if those that wait are like it.
 func (b *Budget) Backlog(k Kind, cost Cost) time.Duration {
 	b.mu.Lock()

@@ -99,38 +99,72 @@ func TestALeaderAwaitsAChecksumForAsLongAsItIsBeingMade(t *testing.T) {
 	}
 }
 
+// keepReading has a node serve a read in every millisecond.
+func keepReading(w *testCluster, m *cluster.Machine) {
+	read := command.Request{Key: "0/k", Commands: []command.Command{{Op: command.StockGet}}}
+	m.Host().Submit([]*command.Call{{Request: read, Caller: command.CallerFunc(func(*command.Call) {})}})
+	w.After(time.Millisecond, func() { keepReading(w, m) })
+}
+
+func TestALongPageEndsEarlyOnANodeThatHasCallers(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	leader, _ := w.Leader(w.RangeOf("0").ID)
+	submit := func(key string, c command.Command) command.Result {
+		call, ended := &command.Call{Request: command.Request{Key: key, Commands: []command.Command{c}}}, false
+		call.Stamp = leader.Member().Ticks.Reading().Now
+		call.Caller = command.CallerFunc(func(*command.Call) { ended = true })
+		leader.Host().Submit([]*command.Call{call})
+		w.Require("an answer", time.Second, func() bool { return ended })
+		return call.Results[0]
+	}
+	for block := range 3 {
+		var rows []byte
+		for i := range 1000 {
+			rows = command.AppendLoadRow(rows, fmt.Sprintf("0/%d%03d", block, i), 1)
+		}
+		submit(fmt.Sprint("0/", block, "000"), command.Command{
+			Op: command.StockLoad, ID: "load", Value: string(rows), End: fmt.Sprint("0/", block, "999"),
+		})
+	}
+	scan := command.Command{Op: command.Scan, End: "0/z", N: command.MaxPageItems}
+	if page := submit("0/", scan); len(page.Items) != 3000 || page.More {
+		t.Errorf("an idle node gives %d rows of 3000", len(page.Items))
+	}
+	keepReading(w, leader)
+	w.Run(time.Second)
+	if page := submit("0/", scan); len(page.Items) != 2500 || !page.More || page.Value != "0/2500" {
+		t.Errorf("a node with callers gives %d rows, and says to go on (%v) from %q", len(page.Items), page.More, page.Value)
+	}
+}
+
 // loadsInASecond returns how many of an import's loads a node takes, beside callers who keep it so busy.
 func loadsInASecond(t *testing.T, callersLoad float64) (loads int) {
 	w := newTestCluster(t, 1)
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	leader.Busy = callersLoad
-	var again func(request func() command.Request, pause time.Duration, count *int)
-	again = func(request func() command.Request, pause time.Duration, count *int) {
-		call := &command.Call{Request: request()}
-		call.Stamp = leader.Member().Ticks.Reading().Now
-		call.Caller = command.CallerFunc(func(c *command.Call) {
-			if c.Status == command.Done {
-				*count++
-			}
-			w.After(pause, func() { again(request, pause, count) })
-		})
-		leader.Host().Submit([]*command.Call{call})
-	}
-	read := func() command.Request {
-		return command.Request{Key: "0/k", Commands: []command.Command{{Op: command.StockGet}}}
-	}
 	if callersLoad > 0 {
-		again(read, time.Millisecond, new(int))
+		keepReading(w, leader)
 	}
 	var rows []byte
 	for i := range 100 {
 		rows = command.AppendLoadRow(rows, fmt.Sprintf("0/%03d", i), 1)
 	}
+	var send func()
+	send = func() {
+		load := command.Command{Op: command.StockLoad, ID: fmt.Sprint(w.Uint64()), Value: string(rows), End: "0/099"}
+		call := &command.Call{Request: command.Request{Key: "0/000", Commands: []command.Command{load}}}
+		call.Stamp = leader.Member().Ticks.Reading().Now
+		call.Caller = command.CallerFunc(func(c *command.Call) {
+			if c.Status == command.Done {
+				loads++
+			}
+			w.After(time.Millisecond, send)
+		})
+		leader.Host().Submit([]*command.Call{call})
+	}
 	for range 8 {
-		again(func() command.Request {
-			load := command.Command{Op: command.StockLoad, ID: fmt.Sprint(w.Uint64()), Value: string(rows), End: "0/099"}
-			return command.Request{Key: "0/000", Commands: []command.Command{load}}
-		}, time.Millisecond, &loads)
+		send()
 	}
 	w.Run(500 * time.Millisecond)
 	loads = 0

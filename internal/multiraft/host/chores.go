@@ -17,6 +17,8 @@ const (
 	loadRowTime = 3 * time.Microsecond
 	// longPageItems is the limit beyond which a page of a scan is a chore. A shorter page takes under 0.3 ms.
 	longPageItems = 1000
+	// busyPageItems ends a page early on a node that has callers, since the range's writes wait while it is read.
+	busyPageItems = 2500
 
 	// A call that would wait longer than this for its turn is refused. Its router would send another copy meanwhile,
 	// and does so sooner for a read.
@@ -69,6 +71,9 @@ func (b *batch) holdsForTurn(c *command.Call) bool {
 	switch {
 	case b.hasTurn || h.chores.TakeTurn(kind, cost):
 		h.counts.chores.Add(1)
+		if first := &c.Commands[0]; !first.Op.HasRows() && h.chores.HasCallers() {
+			first.N = min(first.N, busyPageItems)
+		}
 		return false
 	case h.chores.Backlog(kind, cost) > maxWait:
 		c.Reason = "the node is busy, and gives imports and long scans only what its other callers leave"
