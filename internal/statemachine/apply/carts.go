@@ -267,7 +267,7 @@ func (m *Machine) writeInternal(call *command.Call) error {
 	}
 	now := &m.carts.local.Now
 	if m.carts.isFollowed = true; c.Op == command.CartMend {
-		r.StoreLines(m.moment()) // before any step, which would take the lines for embedded until the request ends
+		r.StoreLines(m.moment(call.Key)) // before any step, which would take the lines for embedded until the request ends
 	}
 	switch m.beginSteps(call.Key, nil); c.Op {
 	case command.CartNote:
