@@ -7,6 +7,7 @@
 //   - calendar remembers when a range's holds fall due.
 //   - bufferpool keeps in memory the pages in which keys are looked up.
 //   - room shares out the free space, and waits for it when there is none.
+//   - diskturns has bulk writes and deletions take turns, so that the log's syncs wait behind little.
 //
 // Only the log is synced before an answer. The state is flushed later, always with its applied index, and the log is
 // kept until then.

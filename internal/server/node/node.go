@@ -37,6 +37,7 @@ import (
 	"github.com/larchkv/larch/internal/server/rpc"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/diskturns"
 	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/sys/cpuload"
 )
@@ -181,7 +182,8 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 	}
 	n.core, err = core.Open(core.Config{
 		Config: datadir.Config{
-			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Addr: cfg.Advertise, Marks: datadir.MachineMarks(cfg.MarksDir),
+			FS: diskturns.New(n.failpoints.disk(cfg.disk())), Dir: cfg.Dir,
+			Addr: cfg.Advertise, Marks: datadir.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, BufferPool: cfg.BufferPool, SegmentBytes: cfg.SegmentBytes,
 			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Inodes: datadir.MachineInodes,

@@ -227,8 +227,6 @@ func (s *segments) zero(path string) error {
 	if err != nil {
 		return err
 	}
-	// Writing back as we go keeps one large sync from delaying the writer's small ones.
-	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 256 << 10})
 	zeros := make([]byte, min(s.cfg.SegmentBytes, zeroBytes))
 	for left := s.cfg.SegmentBytes; left > 0 && err == nil; left -= zeroBytes {
 		clear(zeros) // a file may use the buffer as scratch space
@@ -236,7 +234,7 @@ func (s *segments) zero(path string) error {
 		s.cfg.Runtime.Yield()
 	}
 	// A shortage must not hide a failure that follows it.
-	errs := []error{err, f.Sync(), f.Close()}
+	errs := []error{err, f.SyncData(), f.Close()}
 	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil && !room.Shortage(err) }); i >= 0 {
 		return errs[i]
 	}

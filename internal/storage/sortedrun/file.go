@@ -24,8 +24,7 @@ func (f *Folder) Create(w *Writer) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Syncing as we go keeps one large write-back from delaying the log's syncs.
-	return &File{f, number, vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10}), w}, nil
+	return &File{f, number, file, w}, nil
 }
 
 // Drain writes out what the Writer has gathered.
@@ -48,7 +47,7 @@ func (f *File) Finish() (*Run, error) {
 
 // seal makes the file and its name durable, given how its last write ended. If it fails, the file is abandoned.
 func (f *File) seal(written error) error {
-	err := errors.Join(written, f.file.Sync(), f.file.Close(), syncDir(f.folder.fs, f.folder.dir))
+	err := errors.Join(written, f.file.SyncData(), f.file.Close(), syncDir(f.folder.fs, f.folder.dir))
 	f.file = nil
 	if err != nil {
 		f.Abandon()

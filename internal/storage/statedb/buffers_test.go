@@ -4,12 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"testing"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
@@ -80,22 +75,5 @@ func TestARowThatWasFoundStaysUntilTheFinderIsReset(t *testing.T) {
 	}
 	if row, err := finder.Row(0); err != nil || string(row) != value {
 		t.Errorf("the row has become %q, %v", row, err)
-	}
-}
-
-func TestDeletionsAreSpacedOutOnlyWhileThereIsRoomToSpare(t *testing.T) {
-	cfg := config(vfs.Default)
-	cfg.Dir = t.TempDir()
-	s, name := openWith(t, cfg), filepath.Join(t.TempDir(), "file")
-	must(t, os.WriteFile(name, nil, 0o600))
-	must(t, os.Truncate(name, defaultFileBytes))
-	s.SetPolicy(Policy{QuotaBytes: ampleQuotaBytes - 1})
-	if pause := s.fs.pauseFor(name); pause != 0 {
-		t.Errorf("a disk that is short of room would pause for %v", pause)
-	}
-	s.SetPolicy(Policy{QuotaBytes: ampleQuotaBytes})
-	began := time.Now()
-	if must(t, s.fs.Remove(name)); time.Since(began) < 10*time.Millisecond {
-		t.Errorf("the deletion took only %v", time.Since(began))
 	}
 }

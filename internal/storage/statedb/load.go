@@ -153,7 +153,7 @@ func (s *Store) loadFiles() error {
 	if names, _ := s.cfg.FS.List(dir); s.cfg.Salvage && len(names) > 0 {
 		openFolder = sortedrun.SalvageFolder
 	}
-	folder, runs, err := openFolder(s.fs, dir, limits, summaries)
+	folder, runs, err := openFolder(s.cfg.FS, dir, limits, summaries)
 	if err != nil {
 		return err
 	}

@@ -156,15 +156,13 @@ func (g *segments) write(through vfs.FS, s *segment) error {
 	if err != nil {
 		return err
 	}
-	// Syncing as we go keeps one large write-back from delaying the log's syncs.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
 	for i := 0; i < len(s.unwritten) && err == nil; i++ {
 		chunk := buffers.Clone(s.unwritten[i]) // a vfs.File may change what it writes
 		_, err = file.Write(chunk)
 		buffers.Put(chunk)
 	}
 	// A shortage must not hide a failure that follows it.
-	errs := []error{err, file.Sync(), file.Close()}
+	errs := []error{err, file.SyncData(), file.Close()}
 	if i := slices.IndexFunc(errs, Failed); i >= 0 {
 		return errs[i]
 	}

@@ -85,7 +85,6 @@ type Store struct {
 	cfg      Config
 	db       *pebble.DB
 	folder   *sortedrun.Folder
-	fs       *pacedFS // cfg.FS, as those two use it
 	recycler *sortedrun.Recycler
 
 	erasures erasures
@@ -124,10 +123,9 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s := &Store{cfg: cfg, recycler: sortedrun.NewRecycler(cfg.MemoryBytes / recycledShare)}
 	buffers.SetLimit(cfg.MemoryBytes / recycledShare)
-	s.fs = &pacedFS{FS: cfg.FS, store: s}
 	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
-	options := newOptions(cfg, yieldingFS{s.fs, s})
-	s.segments.fs, s.segments.dir, s.segments.flushBytes = s.fs, cfg.Dir, int64(options.MemTableSize/2)
+	options := newOptions(cfg, yieldingFS{cfg.FS, s})
+	s.segments.fs, s.segments.dir, s.segments.flushBytes = cfg.FS, cfg.Dir, int64(options.MemTableSize/2)
 	events := options.EventListener
 	events.FlushBegin, events.FlushEnd = s.flushes.begin, s.flushes.end
 	events.CompactionBegin = func(pebble.CompactionInfo) { s.pebbleClaim.begin(s.claimForPebble) }
@@ -154,7 +152,6 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	s.fs.running.Store(true)
 	return s, nil
 }
 
@@ -260,7 +257,7 @@ func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
 	}
 	o.FlushSplitBytes = 1 << 40 // never reached, and yet Pebble can multiply it by its number of layers
 	for i := range o.Levels {
-		o.TargetFileSizes[i] = defaultFileBytes // see pacedFS
+		o.TargetFileSizes[i] = defaultFileBytes // so that deleting one takes a short turn at the disk
 		o.Levels[i].BlockSize = 32 << 10
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression } // runs are packed already
 	}
@@ -339,7 +336,6 @@ func (s *Store) IndexBytes() int64 { return s.folder.IndexBytes() }
 
 // Close closes the store without flushing it.
 func (s *Store) Close() error {
-	s.fs.running.Store(false)
 	s.folder.Close()
 	return s.db.Close()
 }

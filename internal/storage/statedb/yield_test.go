@@ -42,7 +42,7 @@ func TestACompactionOfPebblesKeepsItsRoomWhenAnotherEnds(t *testing.T) {
 	cfg.Tune = func(o *pebble.Options) { options = o }
 	s := openWith(t, cfg)
 	create := func() error {
-		_, err := yieldingFS{s.fs, s}.Create("/state/output", "pebble-compaction")
+		_, err := yieldingFS{s.cfg.FS, s}.Create("/state/output", "pebble-compaction")
 		return err
 	}
 	events := options.EventListener

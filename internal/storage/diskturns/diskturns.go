@@ -1,0 +1,171 @@
+// Package diskturns keeps a node's bulk writes and deletions from holding up the syncs of its log.
+//
+// A sync waits for everything that its device has been given, whoever wrote it. Compactions, flushes and snapshots
+// write files of several megabytes, several at once, so a log that shares their disk would wait for tens of megabytes.
+// Here they take turns. In a turn, one of them syncs one piece of its file, or deletes one file. The log never waits
+// for a turn, so it finds at most one piece ahead of it.
+//
+// Nothing limits how many turns there are in a second, so bulk work gets all that the log leaves of the disk.
+// See journal/stalls.md.
+package diskturns
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/storage/room"
+)
+
+const (
+	// A piece grows and shrinks between these sizes, so that its sync takes about as long as a turn should.
+	minPieceBytes, maxPieceBytes = 256 << 10, 4 << 20
+	// smallBytes can be synced or deleted out of turn. Labels and manifests are that small, and callers wait for them.
+	smallBytes = 64 << 10
+	// A turn should take leastTurn. On a disk whose every sync is slow it may take as long as syncsPerTurn of the log's
+	// quickest, or nearly all of it would go to that fixed cost.
+	leastTurn, syncsPerTurn = 3 * time.Millisecond, 6
+
+	// A file system may discard a deleted file's blocks after the deletion has returned, and syncs wait for that too.
+	// So deletions are also spaced out. deletionBytesPerSecond is over five times what a node of the shop needs.
+	deletionBytesPerSecond, maxDeletionPause = 400 << 20, 50 * time.Millisecond
+	// logActiveFor is how long after a sync of the log another is expected.
+	logActiveFor = 100 * time.Millisecond
+)
+
+// FS is a real file system on which bulk work takes turns. Files that come from Create are bulk work, and those from
+// OpenReadWrite are taken for the log's. A turn waits for other goroutines, so the simulator must not use an FS.
+type FS struct {
+	vfs.FS
+	began time.Time
+
+	// turn holds a token during a turn. Unlike a mutex it serves its waiters in order, so no writer is starved.
+	turn       chan struct{}
+	pieceBytes atomic.Int64 // changes only in a turn
+
+	// The log's writer sets these.
+	logSyncedAt  atomic.Int64 // since began, or zero
+	quickestSync atomic.Int64 // lately, or zero
+}
+
+// New wraps the file system of one node.
+func New(fs vfs.FS) *FS {
+	turns := &FS{FS: fs, began: time.Now(), turn: make(chan struct{}, 1)}
+	turns.pieceBytes.Store(minPieceBytes)
+	return turns
+}
+
+// Unwrap implements vfs.FS.
+func (fs *FS) Unwrap() vfs.FS { return fs.FS }
+
+// Create implements vfs.FS.
+func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &bulkFile{File: f, fs: fs}, nil
+}
+
+// OpenReadWrite implements vfs.FS.
+func (fs *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.OpenReadWrite(name, category, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return logFile{f, fs}, nil
+}
+
+// Remove implements vfs.FS. A node that is opening or closing has no log to protect, and deletes at once.
+func (fs *FS) Remove(name string) error {
+	info, err := fs.Stat(name)
+	if err != nil || info.Size() < smallBytes || !fs.logIsActive() {
+		return fs.FS.Remove(name)
+	}
+	fs.turn <- struct{}{}
+	err = fs.FS.Remove(name)
+	<-fs.turn
+	time.Sleep(min(time.Duration(float64(info.Size())/deletionBytesPerSecond*float64(time.Second)), maxDeletionPause))
+	return err
+}
+
+func (fs *FS) logIsActive() bool {
+	at := time.Duration(fs.logSyncedAt.Load())
+	return at != 0 && time.Since(fs.began) < at+logActiveFor
+}
+
+// syncInTurn syncs so many bytes, and suits the size of later pieces to the time that it took.
+func (fs *FS) syncInTurn(bytes int64, sync func() error) error {
+	fs.turn <- struct{}{}
+	defer func() { <-fs.turn }()
+	began := time.Now()
+	err := sync()
+	took, piece := time.Since(began), fs.pieceBytes.Load()
+	switch allowed := max(leastTurn, syncsPerTurn*time.Duration(fs.quickestSync.Load())); {
+	case took > allowed:
+		fs.pieceBytes.Store(max(piece*3/4, minPieceBytes))
+	case bytes >= piece:
+		fs.pieceBytes.Store(min(piece*9/8, maxPieceBytes))
+	}
+	return err
+}
+
+// bulkFile syncs each piece as soon as it has been written.
+type bulkFile struct {
+	vfs.File
+	fs       *FS
+	unsynced int64 // bytes
+	// failure is that of a piece's sync. The kernel reports it only once, so every later sync must.
+	failure error
+}
+
+func (f *bulkFile) Write(p []byte) (written int, err error) {
+	for len(p) > 0 && err == nil {
+		var n int
+		n, err = f.File.Write(p[:min(len(p), minPieceBytes)])
+		p, written, f.unsynced = p[n:], written+n, f.unsynced+int64(n)
+		if err == nil && f.unsynced >= f.fs.pieceBytes.Load() {
+			_ = f.SyncData() // the writer learns of a failure at its own sync, as it would have without this one
+		}
+	}
+	return written, err
+}
+
+func (f *bulkFile) Sync() error     { return f.sync(f.File.Sync) }
+func (f *bulkFile) SyncData() error { return f.sync(f.File.SyncData) }
+
+// SyncTo does nothing. It would hand the device data out of turn, and promises no durability.
+func (f *bulkFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+
+func (f *bulkFile) sync(sync func() error) error {
+	var err error
+	if f.unsynced < smallBytes {
+		err = sync()
+	} else {
+		err = f.fs.syncInTurn(f.unsynced, sync)
+	}
+	if f.unsynced = 0; err != nil && (f.failure == nil || room.Shortage(f.failure)) { // a shortage must not hide worse
+		f.failure = err
+	}
+	return f.failure
+}
+
+// logFile notes when the log syncs, and how quickly.
+type logFile struct {
+	vfs.File
+	fs *FS
+}
+
+func (f logFile) SyncData() error {
+	// The quickest sync rises by one part in forgetting at each slower one, so it follows a disk that has changed.
+	const forgetting = 256
+	began := time.Now()
+	err := f.File.SyncData()
+	took := int64(time.Since(began))
+	quickest := cmp.Or(f.fs.quickestSync.Load(), took)
+	f.fs.quickestSync.Store(min(took, quickest+quickest/forgetting))
+	f.fs.logSyncedAt.Store(int64(began.Sub(f.fs.began)) + took)
+	return err
+}
