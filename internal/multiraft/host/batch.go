@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const maxBatchCalls = 1024
 // Between runs a batch is empty, and keeps only the capacity of its slices.
 type batch struct {
 	host *Host
+	// hasTurn says that the only call is a chore whose turn has come.
+	hasTurn bool
 
 	// These are read once, after the calls have arrived.
 	now              time.Duration
@@ -154,6 +157,7 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 	case c.Commands[0].Op == command.StockLoad && v.group.Format() < formats.V11 && c.Commands[0].HasNegativeRow():
 		c.Reason = "a negative count needs format 11: run larch upgrade finalize"
 		c.Finish(command.Invalid)
+	case isChore(c) && b.holdsForTurn(c):
 	case b.quota.Take(c):
 		c.AdmittedAt = b.now
 		return true
@@ -199,7 +203,8 @@ func (b *batch) sort(v *batchVisit, c *command.Call) {
 		return
 	case mayRead && c.Credential.Given():
 		b.unvouched = append(b.unvouched, unvouchedWrite{g, c.Caller})
-		b.unconfirmed = append(b.unconfirmed, readindex.Read{Call: c, State: v.state.ReadState})
+		asked := cmp.Or(b.host.nearVouchers.state(), v.state.ReadState)
+		b.unconfirmed = append(b.unconfirmed, readindex.Read{Call: c, State: asked})
 	default:
 		b.queued = append(b.queued, queuedCall{g, c})
 	}

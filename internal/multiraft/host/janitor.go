@@ -49,6 +49,7 @@ func (j *janitor) start(h *Host) {
 	sched.Every(rt, janitorPeriod, func() {
 		// These must not wait behind a pass that is itself waiting for the disk.
 		j.watchNeighbours()
+		h.nearVouchers.review(h)
 		h.early.age()
 		h.ahead.age(rt.Now())
 		if !j.resting.Load() {
@@ -96,7 +97,7 @@ func (j *janitor) keepLogWithin(budget int64) {
 	h, log := j.host, j.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	overBudget := log.Bytes() > budget
-	j.logOverBudget.Store(log.Bytes() > 2*h.cfg.LogBytes)
+	j.logOverBudget.Store(log.Bytes() > h.disk.loan.logLimit(h.cfg.LogBytes)+h.cfg.LogBytes)
 
 	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
 	stride := max(2, log.Segments(budget/16))
