@@ -166,3 +166,12 @@ func TestOneCommandWritesTheLinesOfItsRangeAndNoOthers(t *testing.T) {
 	n.expect(n.request("z", counts), "100")
 	n.expectReplayToAgree()
 }
+
+func TestADistantKeyListsACommitBesideTheCartsPartSale(t *testing.T) {
+	n := oneStore(t)
+	n.split("m")
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "z", 3), "0")
+	n.expectOfCart("cart", withLines(command.CartSell, 2, "z", 1), "0")
+	n.expectOfCart("cart", withLines(command.CartCommit, 2), "0")
+	n.expectListedSales("z", "cart", 2)
+}
