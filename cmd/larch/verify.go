@@ -51,7 +51,7 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 				plural(v.Ranges, "range"), plural(v.Replicas, "replica"))
 		}
 		if v.OK && v.CartLines > 0 {
-			fmt.Fprintf(stdout, "Carts hold what their records say, in %s.\n", plural(int(v.CartLines), "line"))
+			fmt.Fprintf(stdout, "Carts hold what their records say, with %s stored apart.\n", plural(int(v.CartLines), "line"))
 		}
 		if len(v.LostCarts) > 0 {
 			fmt.Fprintf(stdout, "A recent recovery has lost writes of %s, which may be sold only in part: "+

@@ -2,11 +2,15 @@ package host
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 )
+
+// ErrPreparingSplit refuses a split while the range readies its carts for another, or for an earlier request of the same.
+var ErrPreparingSplit = fmt.Errorf("%w: it readies its carts for a split", replica.ErrBusy)
 
 // Split divides the range led here that holds key; child must be an unused id.
 // A key that already starts a range is a success. Unless the split is automatic, only an operator can undo it.
@@ -36,7 +40,7 @@ func (h *Host) prepareSplit(g *group, key string, fail func(error), ready func()
 		return
 	}
 	if !g.preparingSplit.CompareAndSwap(false, true) {
-		fail(replica.ErrBusy)
+		fail(ErrPreparingSplit)
 		return
 	}
 	end := func(err error) {

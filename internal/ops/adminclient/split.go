@@ -14,6 +14,9 @@ import (
 	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
+// errPreparing counts as progress. A range with very many open carts needs longer for a split than a call lasts.
+var errPreparing = errors.New("a range is readying its carts for a split")
+
 // Split makes each key the start of a range, and returns once all those ranges
 // have leaders. A key that starts one already is no mistake, so it can be run again.
 //
@@ -56,6 +59,9 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 		obstacle = cmp.Or(err, obstacle)
 		if errors.Is(err, ErrRefused) {
 			return err
+		}
+		if errors.Is(err, errPreparing) {
+			progress = time.Now()
 		}
 		if done == 0 {
 			if err := pause(ctx); err != nil {
@@ -136,6 +142,9 @@ func (r *roster) atLeaders(
 				} else if obstacle == nil {
 					obstacle = fmt.Errorf("n%d: %s", node, why)
 				}
+			}
+			if reply.GetPreparing() && !errors.Is(obstacle, ErrRefused) {
+				obstacle = errPreparing
 			}
 			mu.Unlock()
 			if err != nil {

@@ -31,7 +31,7 @@ type Verification struct {
 	Replicas int       `json:"replicas"` // whose checksums were compared
 	Problems []Trouble `json:"problems"`
 
-	CartLines int64 `json:"cart_lines"` // that were compared with their carts' records
+	CartLines int64 `json:"cart_lines"` // that are stored apart from their carts' records, and were compared with those
 	// LostCarts is as in CartAudit. Their lines agree with their records, so they are no Problems.
 	LostCarts map[string][]string `json:"lost_carts,omitempty"`
 }

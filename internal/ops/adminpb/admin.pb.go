@@ -2729,7 +2729,8 @@ func (x *SplitRequest) GetEpochs() []uint64 {
 
 type SplitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Errors        []string               `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"` // one for each key; empty for a success
+	Errors        []string               `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`        // one for each key; empty for a success
+	Preparing     bool                   `protobuf:"varint,2,opt,name=preparing,proto3" json:"preparing,omitempty"` // a range is readying its carts for a split, so asking again will get further
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2769,6 +2770,13 @@ func (x *SplitReply) GetErrors() []string {
 		return x.Errors
 	}
 	return nil
+}
+
+func (x *SplitReply) GetPreparing() bool {
+	if x != nil {
+		return x.Preparing
+	}
+	return false
 }
 
 type CartAuditRequest struct {
@@ -4468,10 +4476,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\":\n" +
 	"\fSplitRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\"$\n" +
+	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\"B\n" +
 	"\n" +
 	"SplitReply\x12\x16\n" +
-	"\x06errors\x18\x01 \x03(\tR\x06errors\"o\n" +
+	"\x06errors\x18\x01 \x03(\tR\x06errors\x12\x1c\n" +
+	"\tpreparing\x18\x02 \x01(\bR\tpreparing\"o\n" +
 	"\x10CartAuditRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +

@@ -51,6 +51,7 @@ func (s service) atEachKey(
 			return nil, refusal(fmt.Errorf("at %q %w", request.Keys[i], err))
 		} else if err != nil {
 			reply.Errors[i] = err.Error()
+			reply.Preparing = reply.Preparing || errors.Is(err, host.ErrPreparingSplit)
 		}
 	}
 	return reply, nil
