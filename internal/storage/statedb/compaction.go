@@ -246,8 +246,13 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 		n--
 	}
 	var needed int64
+	mustBeShort := r.store.longMerges.Load() >= MaxLongMerges
+	isFull := !evict && r.needsFullCompaction(t)
+	if isFull && mustBeShort && sum(layers).bytes > r.store.longMergeBytes() { // it will be listed again
+		isFull, evict = false, sum(layers[:n]).journalBytes >= r.store.policy.Load().TreeBytes
+	}
 	switch {
-	case !evict && r.needsFullCompaction(t):
+	case isFull:
 		n, needed = free, r.liveBytes(t)
 		if needed > r.store.mergeQuota() {
 			return nil
@@ -255,7 +260,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	case evict && n > 0 && sum(layers[:n]).bytes <= r.store.quota.Unclaimed()-r.store.policy.Load().LastBytes:
 		// A merge that has no room must not keep runs in the journal, which would grow until it had none to shrink in.
 		quota, all := r.store.mergeQuota(), sum(layers)
-		if r.store.longMerges.Load() >= MaxLongMerges {
+		if mustBeShort {
 			quota = min(quota, r.store.longMergeBytes())
 		}
 		free = sort.Search(free, func(last int) bool {
