@@ -263,7 +263,7 @@ func (s *search) descend() {
 	case m.frames != nil:
 		prefetch.Read(&m.frames[s.page])
 	default:
-		prefetch.Bytes(m.rd.entries[max(s.page-1, 0)*entryBytes : (s.page+1)*entryBytes])
+		m.rd.prefetchEntry(s.page)
 	}
 }
 
@@ -282,13 +282,29 @@ func (f *Finder) findBlocks(pool *bufferpool.Pool) {
 				pool.Prefetch(s.frame, page.HeadBytes)
 			}
 		}
+		if mustRead := m.rd != nil && m.inFile && s.frame == 0; mustRead {
+			prefetch.Read(m.rd)
+			prefetch.Read(m.run)
+		}
 	}
 	for _, s := range f.active {
 		if s.frame != 0 {
 			s.block, s.inMemory = page.Narrow(pool.Page(s.frame), s.Key), true
 			s.prefetchBlock()
+		} else if m := s.member; m.rd != nil && m.inFile {
+			m.rd.prefetchEntry(s.page)
+			prefetch.Bytes(m.rd.first)
+			prefetch.Bytes(m.rd.last)
+			prefetch.Bytes(m.rd.prefix)
+			prefetch.Read(m.run.descriptor.Load())
+			prefetch.Read(m.table)
 		}
 	}
+}
+
+// prefetchEntry asks for what says where a page begins and ends.
+func (x *index) prefetchEntry(page int) {
+	prefetch.Bytes(x.entries[max(page-1, 0)*entryBytes : (page+1)*entryBytes])
 }
 
 func (s *search) prefetchBlock() {
