@@ -79,6 +79,7 @@ const (
 // Snapshots.
 const (
 	SnapshotSent        Event = "snapshot-sent"
+	SnapshotResumed     Event = "snapshot-resumed"    // it goes on from a chunk that was lost
 	SnapshotOverlapped  Event = "snapshot-overlapped" // refused: another replica here still covers its keys
 	SnapshotOverApplies Event = "snapshot-over-applies"
 	SnapshotNarrowed    Event = "snapshot-narrowed"    // it skipped a split
@@ -112,8 +113,23 @@ const (
 	ChecksumMismatch Event = "checksum-mismatch"
 )
 
-// FoundSlow concerns no one range: the node is to transfer all its leaderships.
-const FoundSlow Event = "found-slow"
+// These concern no one range.
+const (
+	FoundSlow       Event = "found-slow"       // the node is to transfer all its leaderships
+	CapacityLowered Event = "capacity-lowered" // the node is to lead a smaller share
+)
+
+// A leader begins to transfer its leadership, for one of these causes.
+const (
+	TransferForBalance Event = "transfer-for-balance"
+	TransferForHome    Event = "transfer-for-home"    // to a region that the range's rule prefers
+	TransferForMove    Event = "transfer-for-move"    // the range is leaving the node, or is about to merge
+	TransferForStop    Event = "transfer-for-stop"    // the node is shutting down
+	TransferForAilment Event = "transfer-for-ailment" // the node is stalled, full, uninformed, slow or at a dead link
+)
+
+// Transfers lists those causes.
+var Transfers = []Event{TransferForBalance, TransferForHome, TransferForMove, TransferForStop, TransferForAilment}
 
 // Stage is a part of the pipeline whose duration is worth knowing.
 type Stage string
@@ -137,6 +153,8 @@ type Observer interface {
 	Event(Event, keyspace.RangeID)
 	// Took reports a duration. The busiest stages report only a sample.
 	Took(Stage, time.Duration)
+	// SlowEntry reports an entry whose oldest write has been on its leader for SlowAfter or longer.
+	SlowEntry(SlowEntry)
 }
 
 // Nobody is the Observer of an unwatched node.
@@ -147,3 +165,6 @@ func (Nobody) Event(Event, keyspace.RangeID) {}
 
 // Took does nothing.
 func (Nobody) Took(Stage, time.Duration) {}
+
+// SlowEntry does nothing.
+func (Nobody) SlowEntry(SlowEntry) {}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
@@ -19,9 +20,11 @@ type move struct {
 	ledRange   *ledRange
 	epoch      uint64           // of the range, when the move was planned
 	weight     placement.Weight // likewise
+	diskBytes  float64          // likewise
 	to         placement.Copyset
 	transferee keyspace.NodeID
-	optional   bool // only for balance, and so only if the parties' own figures bear it out
+	cause      observe.Event // of the transfer
+	optional   bool          // only for balance, and so only if the parties' own figures bear it out
 	endangered bool
 	scatters   bool // the range is a new piece of a hot one, which its next leader is told
 	parties    []party
@@ -44,7 +47,7 @@ type party struct {
 }
 
 func newMove(w *ledRange, to placement.Copyset) *move {
-	m := &move{ledRange: w, epoch: w.Epoch, weight: w.Weight, to: to}
+	m := &move{ledRange: w, epoch: w.Epoch, weight: w.Weight, diskBytes: w.diskBytes, to: to}
 	for _, id := range placement.Newcomers(&w.Range, to) {
 		m.parties = append(m.parties, party{node: id, role: take})
 		m.copies++
@@ -59,7 +62,7 @@ func newMove(w *ledRange, to placement.Copyset) *move {
 
 func newTransfer(w *ledRange, self, transferee keyspace.NodeID) *move {
 	return &move{
-		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee, optional: true,
+		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee, optional: true, cause: observe.TransferForBalance,
 		parties: []party{{node: transferee, role: lead}, {node: self, role: yield}},
 	}
 }
@@ -69,7 +72,7 @@ func (m *move) cost() float64 {
 	if m.transferee != 0 {
 		return 0
 	}
-	return copyOverheadBytes + float64(m.copies)*m.weight[placement.Bytes]
+	return copyOverheadBytes + float64(m.copies)*m.diskBytes
 }
 
 func (m *move) party(id keyspace.NodeID) *party {
@@ -87,7 +90,7 @@ func (m *move) awaits(p party) bool { return !p.answered && (m.optional || p.rol
 func (m *move) worthwhile(b *placement.Balancer) bool {
 	if m.transferee != 0 {
 		transferee, self := m.parties[0].load, m.parties[1].load
-		return b.WorthTransferring(m.weight, self.Led.Plus(-1, transferee.Led))
+		return b.WorthTransferring(m.weight, self, transferee)
 	}
 	var parties []placement.Party
 	for _, p := range m.parties {
@@ -101,7 +104,9 @@ func (v *mover) offer(m *move) {
 	for _, p := range m.parties {
 		if !p.answered {
 			flagged := m.endangered || m.scatters && p.role == lead
-			v.send(p.node, message{kind: offer, rangeID: m.ledRange.ID, role: p.role, weight: m.weight, yes: flagged})
+			asked := message{kind: offer, rangeID: m.ledRange.ID, role: p.role, weight: m.weight, yes: flagged}
+			asked.load.Held[placement.Bytes] = m.diskBytes
+			v.send(p.node, asked)
 		}
 	}
 }
@@ -118,7 +123,9 @@ func (v *mover) answered(from keyspace.NodeID, answer message) {
 	}
 	if !answer.yes {
 		v.abandon(m)
-		v.noteDeclined(m, from)
+		if from == m.transferee {
+			v.leaders.noteDeclined(from)
+		}
 		v.refusedUntil[from] = v.now() + refusalPause
 		return
 	}
