@@ -226,7 +226,7 @@ func newCartShop(b *testing.B, env *apply.Env, number int) *cartShop {
 			value = rules.Row{Kind: rules.Stock, Count: int64(100 + product*7919%900)}.Append(value[:0])
 			rows = builder.Append(rows, key, value)
 		}
-		stage(b, staging, statedb.Rows, storeProducts, rows, false)
+		stage(b, staging, statedb.Rows, rows, false)
 		rows = rows[:0]
 	}
 	s.stageOldNames(b, staging)
@@ -242,15 +242,13 @@ func newCartShop(b *testing.B, env *apply.Env, number int) *cartShop {
 	return s
 }
 
-// stage adds a page of a tree that has so many pairs in all.
-func stage(b *testing.B, staging *statedb.Staging, tree statedb.Tree, pairs int, data []byte, isLast bool) {
+// stage adds a page of one tree.
+func stage(b *testing.B, staging *statedb.Staging, tree statedb.Tree, data []byte, isLast bool) {
 	var chunk []byte
-	for t := range statedb.History + 1 {
-		if t == tree {
-			chunk = wire.Bytes(wire.Int(chunk, int64(pairs)), data)
-		} else {
-			chunk = wire.Bytes(wire.Int(chunk, 0), "")
-		}
+	var pages [statedb.History + 1][]byte
+	pages[tree] = data
+	for t, pairs := range [len(pages)]int{statedb.Rows: storeProducts, statedb.IDs: *cartOldNames} {
+		chunk = wire.Bytes(wire.Int(chunk, int64(pairs)), pages[t])
 	}
 	check(b, staging.Add(chunk, isLast))
 }
@@ -264,7 +262,7 @@ func (s *cartShop) stageOldNames(b *testing.B, staging *statedb.Staging) {
 	carts := *cartOldNames * 55 / 100
 	for i := range *cartOldNames {
 		if i%namesPerChunk == 0 {
-			stage(b, staging, statedb.IDs, *cartOldNames, data, false)
+			stage(b, staging, statedb.IDs, data, false)
 			builder, data = page.Builder{Layout: page.Names}, data[:0]
 		}
 		value, id := statedb.AppendTimestamp(nil, time.Second), []byte(s.newID())
@@ -278,7 +276,7 @@ func (s *cartShop) stageOldNames(b *testing.B, staging *statedb.Staging) {
 		}
 		data = builder.Append(data, statedb.CartName(nil, s.prefix+"cart/"+string(id)), append(value, make([]byte, cartBytes)...))
 	}
-	stage(b, staging, statedb.IDs, *cartOldNames, data, true)
+	stage(b, staging, statedb.IDs, data, true)
 }
 
 func appendDigits(b []byte, number, digits int) []byte {
