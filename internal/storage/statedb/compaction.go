@@ -27,11 +27,9 @@ const (
 	// baseShare of the oldest run of rows is how large the others may grow together. Those have filters in memory.
 	baseShare = 4
 
-	// searchedFanIn is for the trees in which keys are looked up, and unsearchedFanIn for runs in memory that few ask
-	// about: those of the History. Most then reach a file unmerged.
-	searchedFanIn, unsearchedFanIn = 4, 16
-	// servedFanIn is for a leader's rows, and for its ids in memory. Each run costs every look-up a miss of the TLB.
-	servedFanIn = 2
+	// Each run costs a look-up a miss of the TLB, so runs are merged in twos where look-ups outnumber the pairs that are
+	// saved. Nobody looks up the History, and most of its runs reach a file unmerged.
+	narrowFanIn, usualFanIn, historyFanIn = 2, 4, 16
 	// tinyRunBytes is the size below which runs are merged in twos, whatever the fan-in.
 	// A run takes about a quarter of that in memory besides its bytes, and a node may have 80,000 trees.
 	tinyRunBytes = 2 << 10
@@ -42,6 +40,17 @@ const (
 )
 
 func (t total) small() bool { return t.bytes <= smallBytes && t.pairs <= smallPairs }
+
+// fanIn returns that of a tree's merges, which are either in memory or into files.
+func (r *Range) fanIn(t Tree, inMemory bool) int64 {
+	switch {
+	case t == History && inMemory:
+		return historyFanIn
+	case r.isSearched(t) && (t == Rows || t == IDs && inMemory):
+		return narrowFanIn
+	}
+	return usualFanIn
+}
 
 // bySize returns how many of a tree's newest layers should be merged, among those that may be.
 func (t Tree) bySize(layers []layer, allowed int, fanIn int64) (n int) {
@@ -162,12 +171,12 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 //
 // The journal keeps the runs as they were saved, so most such merges write nothing. It gets
 // the result in their place only if that is much less, or if the merge has taken in files.
-func (r *Range) mergeInMemory(b *batch, t Tree, fanIn int64) error {
+func (r *Range) mergeInMemory(b *batch, t Tree) error {
 	tree := &r.trees[t]
 	layers := tree.current()
 	n := sort.Search(leading(layers, false), func(n int) bool { return !sum(layers[:n+1]).small() })
 	wasteful := sum(layers).small() && r.wasteful(t)
-	n = t.bySize(layers, n, fanIn)
+	n = t.bySize(layers, n, r.fanIn(t, true))
 	if wasteful {
 		n = len(layers)
 	} else if n < 2 {
@@ -267,11 +276,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 			in := sum(layers[:last+1])
 			return in.bytes > quota || t == History && !worthMergingHistory(in, all)
 		})
-		fanIn := int64(searchedFanIn)
-		if t == Rows {
-			fanIn = servedFanIn
-		}
-		n = max(n, t.bySize(layers, free, fanIn))
+		n = max(n, t.bySize(layers, free, r.fanIn(t, false)))
 		needed = sum(layers[:n]).bytes
 	default:
 		return nil

@@ -17,17 +17,6 @@ type Delta struct {
 	freed, newIDBytes int64 // see Range
 }
 
-// fanIn returns that of the merges in memory that follow the Delta's save.
-func (d *Delta) fanIn(t Tree) int64 {
-	switch {
-	case t == History:
-		return unsearchedFanIn
-	case t != Carts:
-		return servedFanIn
-	}
-	return searchedFanIn
-}
-
 // Pack empties the memtables into a Delta. The trees are as they were last saved until SaveDelta is given it.
 func (r *Range) Pack() (d Delta) {
 	r.assertUnsealed()

@@ -25,6 +25,7 @@ func stocked(t *testing.T) (*shop, *Meta) {
 	m := s.metas[0]
 	s.load(m, "<first>")
 	compactAll(t, s.Store, eager)
+	must(t, s.Flush()) // or the next saves would share a segment with those that are gone, and have to leave it early
 	s.load(m, "<second>")
 	s.write(m, 100)
 	must(t, s.Flush())

@@ -20,9 +20,13 @@ func saveNoise(t *testing.T, s *Store, key string, bytes int) {
 	must(t, r.Save(&Meta{Range: d, Applied: InitialApplied}))
 }
 
+// withoutSegments leaves too little room for them, so that all saves stay in Pebble.
+var withoutSegments = Policy{QuotaBytes: 4 << 20, TreeBytes: DefaultTreeBytes}
+
 func TestALargeRunIsJournalledInPieces(t *testing.T) {
 	d := disk.New()
 	s := open(t, d)
+	s.SetPolicy(withoutSegments)
 	sizes := []int{1 << 20, 10, 3 * pieceBytes / 2, pieceBytes, 20, 1 << 20}
 	for short := range 64 { // one of these runs ends where a piece does
 		sizes = append(sizes, 5*pieceBytes-short)
@@ -53,6 +57,7 @@ func TestARunThatLacksAPieceIsNotLoaded(t *testing.T) {
 	for _, lost := range []uint64{2, 3} {
 		d := disk.New()
 		s := open(t, d)
+		s.SetPolicy(withoutSegments)
 		saveNoise(t, s, "k", 5*pieceBytes/2)
 		b := s.newBatch()
 		b.delete(journalKey(2, Rows, lost))

@@ -87,8 +87,15 @@ func (r *Range) stackOf(t Tree, layers *[]layer) *sortedrun.Stack {
 	if stack := r.trees[t].stack.Of(layers); stack != nil {
 		return stack
 	}
-	r.searchedAt.Store(r.store.warmUp.plans.Load() + 1)
+	r.trees[t].searchedAt.Store(r.store.warmUp.plans.Load() + 1)
 	return r.store.folder.NewStack(&r.trees[t].stack, layers, runsOf(*layers))
+}
+
+// isSearched reports whether keys have lately been looked up in a tree's runs. Any goroutine may call it.
+func (r *Range) isSearched(t Tree) bool {
+	// A tree that is searched makes a Stack at least every two seconds, and there are about two plans a second.
+	searchedAt := r.trees[t].searchedAt.Load()
+	return searchedAt != 0 && r.store.warmUp.plans.Load() < searchedAt+searchedPlans
 }
 
 // Get passes a key's value, which is empty if it has none, to use, which must not keep it.

@@ -270,14 +270,14 @@ func (r *Range) crowded(t Tree) bool {
 	const maxRuns = 16
 	layers := r.trees[t].current()
 	inMemory := layers[:leading(layers, false)]
-	return t != History && len(inMemory) > maxRuns && !sum(inMemory).small()
+	return r.isSearched(t) && len(inMemory) > maxRuns && !sum(inMemory).small()
 }
 
 // overdue reports whether a tree's runs in memory should long have gone to a file. The range must be locked.
 func (r *Range) overdue(t Tree) bool {
 	layers := r.trees[t].current()
 	waitingBytes := sum(layers[:leading(layers, false)]).journalBytes
-	return t != History && waitingBytes >= 2*r.store.policy.Load().TreeBytes || r.crowded(t)
+	return t != History && waitingBytes/2 >= r.store.policy.Load().TreeBytes || r.crowded(t)
 }
 
 // choose returns the wasteful trees to compact next, the first last, and those that there is no room for.

@@ -40,8 +40,6 @@ type Range struct {
 	lastChange command.LogicalTime // see LastChange; zero until it is known
 
 	logicalBytes [trees]atomic.Int64 // what LogicalBytes last found
-	// searchedAt is the number of the plan of the warm-up that followed the last making of a Stack, or zero.
-	searchedAt atomic.Uint64
 
 	// mu orders the batches that change the range, and guards its trees.
 	mu        sync.Mutex
@@ -178,7 +176,7 @@ func (r *Range) storeDelta(meta *Meta, d *Delta) error {
 	var bytes int64
 	for t := range trees {
 		bytes += sum(d.layers[t]).bytes
-		if isSearched := r.trees[t].stack.Peek() != nil; isSearched && r.overdue(t) {
+		if r.isSearched(t) && r.overdue(t) {
 			r.store.pilingUp.Store(true)
 		}
 	}
@@ -187,7 +185,7 @@ func (r *Range) storeDelta(meta *Meta, d *Delta) error {
 	r.stageDelta(b, meta, d)
 	r.dropTrimmed(b)
 	for t := range trees {
-		b.note(r.mergeInMemory(b, t, d.fanIn(t)))
+		b.note(r.mergeInMemory(b, t))
 		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes)
 	}
 	return b.commit()
@@ -247,12 +245,14 @@ func (r *Range) number(b *batch, t Tree, layers []layer) {
 	}
 }
 
-// journal has a batch write a layer under the numbers from its firstSave on, one for each piece.
+// journal has a batch write a layer under the numbers from its firstSave on. That takes one for each piece, or just one
+// if its bytes go to a segment.
 func (r *Range) journal(b *batch, t Tree, l *layer) {
-	l.lastSave, l.journalBytes = l.firstSave+pieces(l.Bytes)-1, l.Bytes+journalKeyBytes
+	l.lastSave, l.journalBytes = l.firstSave, l.Bytes+journalKeyBytes
 	if r.store.countJournal(t, l.journalBytes); r.separate(b, t, l) {
 		return
 	}
+	l.lastSave = l.firstSave + pieces(l.Bytes) - 1
 	number, header := l.firstSave, l.append(nil)
 	for piece := range slices.Chunk(l.Data(), pieceBytes) {
 		b.set(journalKey(r.id, t, number), header, piece)

@@ -27,8 +27,8 @@ import (
 // them go to files a little early or, if they are small, into Pebble.
 
 const (
-	// A save below leastSeparatedBytes stays in Pebble. So does one above pieceBytes: that will soon go to a file,
-	// mostly before Pebble has had to write it.
+	// A save below leastSeparatedBytes stays in Pebble. So does one of over half the size at which a tree goes to a
+	// file: it will soon be there, mostly before Pebble has had to write it.
 	leastSeparatedBytes = 512
 	// spaceFactor times their live bytes is the space that segments may take.
 	spaceFactor = 4
@@ -50,7 +50,7 @@ type separatedSave struct {
 func (r *Range) separate(b *batch, t Tree, l *layer) bool {
 	s, p := r.store, r.store.policy.Load()
 	hasRoom := !p.Scarce && !p.Exhausted && p.QuotaBytes/2 >= s.journalMemory()
-	suits := min(leastSeparatedBytes, p.TreeBytes/8) <= l.Bytes && l.Bytes <= pieceBytes
+	suits := min(leastSeparatedBytes, p.TreeBytes/8) <= l.Bytes && l.Bytes <= max(pieceBytes, p.TreeBytes/2)
 	if !hasRoom || !suits || !b.maySeparate {
 		return false
 	}

@@ -55,6 +55,24 @@ func TestSavesGoToSegmentsOnlyWhileTheDiskHasRoom(t *testing.T) {
 	}
 }
 
+func TestASaveOfSeveralPiecesGoesToASegmentWhole(t *testing.T) {
+	d := disk.New()
+	s := openSegmented(t, d, nil)
+	for i, bytes := range []int{3 * pieceBytes, 10, pieceBytes + 1, DefaultTreeBytes, 5 * pieceBytes} {
+		saveNoise(t, s, fmt.Sprint(i), bytes)
+	}
+	want := everything(t, s)
+	if inSegments := s.segments.liveBytes.Load(); inSegments < 9*pieceBytes || inSegments >= DefaultTreeBytes {
+		t.Errorf("the segments have %d bytes", inSegments)
+	}
+	s = openSegmented(t, d.Copy(), nil)
+	if !slices.Equal(everything(t, s), want) {
+		t.Error("the rows differ after a restart")
+	}
+	compactAll(t, s, eager)
+	requireNoLeaks(t, s)
+}
+
 func TestQuietTreesDoNotKeepSegmentsForGood(t *testing.T) {
 	const quietRanges = 60
 	d := disk.New()

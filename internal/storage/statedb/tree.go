@@ -21,7 +21,7 @@ import (
 type tree struct {
 	memtable memtable // belongs to the range's owner
 
-	// The range's lock guards the rest, but for layers, stack and trail.
+	// The range's lock guards the rest, but for layers, stack, trail and searchedAt.
 
 	saves uint64 // the number of the last
 	// garbage is about how many logical bytes of the runs a merge of them all would drop, as far as is known
@@ -36,6 +36,9 @@ type tree struct {
 	layers atomic.Pointer[[]layer] // it is replaced, never changed
 	stack  sortedrun.StackCache    // of those layers
 	trail  atomic.Pointer[trail]   // its last link, or nil
+
+	// searchedAt is the number of the plan of the warm-up that followed the last making of a Stack, or zero.
+	searchedAt atomic.Uint64
 
 	// headroom is unused memory that lies just before the layers, in one array with them.
 	headroom []layer
@@ -117,7 +120,7 @@ func (t *tree) current() []layer {
 // replace puts some layers in the place of those from one up to another.
 func (t *tree) replace(from, to int, with ...layer) {
 	// A history has hundreds of layers, and most changes only add one at the front, which disturbs no reader.
-	const maxHeadroom = unsearchedFanIn
+	const maxHeadroom = historyFanIn
 	old := t.current()
 	if fitsInFront := to == 0 && len(with) <= len(t.headroom); !fitsInFront {
 		spare := min(len(old)/2, maxHeadroom)

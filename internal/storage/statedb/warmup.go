@@ -35,8 +35,7 @@ const (
 	warmStages
 )
 
-// searchedPlans is for how many plans a range counts as being searched, after it has made a Stack. A tree that is
-// searched makes one at least every two seconds.
+// searchedPlans is for how many plans a tree counts as being searched, after it has made a Stack.
 const searchedPlans = 20
 
 type warmUp struct {
@@ -71,12 +70,11 @@ type warmJob struct {
 // It should be called about twice a second, and when a range with files begins to be served. Calls must not overlap.
 func (s *Store) PlanWarmUp(expected ...keyspace.RangeID) (queued bool) {
 	w := &s.warmUp
-	plan := w.plans.Add(1)
+	w.plans.Add(1)
 	s.mu.Lock()
 	for _, r := range s.ranges {
 		_, isExpected := slices.BinarySearch(expected, r.id)
-		searchedAt := r.searchedAt.Load()
-		if served := isExpected || r.served.Load(); served || searchedAt != 0 && plan < searchedAt+searchedPlans {
+		if served := isExpected || r.served.Load(); served || slices.ContainsFunc(searchedTrees[:], r.isSearched) {
 			w.planned = r.appendWarmJobs(w.planned, served)
 		}
 	}
@@ -116,9 +114,12 @@ func (s *Store) Warmth(id keyspace.RangeID) (cached, pooled bool) {
 	return cached, cached && !awaits(warmPool)
 }
 
-// appendWarmJobs appends one for each file in which keys are looked up. The history is only ever scanned.
+// searchedTrees are those in which keys are looked up. The history is only ever scanned.
+var searchedTrees = [...]Tree{Rows, IDs, Carts}
+
+// appendWarmJobs appends one for each file of the searchedTrees.
 func (r *Range) appendWarmJobs(jobs []warmJob, served bool) []warmJob {
-	for _, t := range [...]Tree{Rows, IDs, Carts} {
+	for _, t := range searchedTrees {
 		for layers := r.trees[t].current(); len(layers) > 0; layers = layers[runLength(layers):] {
 			if run := layers[:runLength(layers)]; run[0].InFile() {
 				job := warmJob{owner: r.id, tree: t, served: served, runBytes: sum(run).bytes}
