@@ -18,15 +18,18 @@
 //
 // Runs are merged as follows:
 //
-//   - Of like size: four at once; two for a leader's rows and its ids in memory; sixteen in the memory of a follower
-//     that installs its leader's saves.
+//   - Of like size: four at once; two for rows that are being looked up, and for such ids while they are in memory.
 //   - The oldest of the rows: when the others have reached a quarter of it.
 //   - The oldest of the ids, or of the carts: when the others are as large.
 //   - Files of the history: only if they are small and many. Most are written once, and deleted whole.
 //
-// The oldest run of the dedup table has most of a day's ids, in pages of 4 KB. Indexes and filters share a sixth of
-// --memory, and that run's filters are dropped first: a new id then reads one page. The index has each page's latest
-// timestamp, so live holds are found without reading old pages.
+// Merges yield to commands until the runs of a tree that is being searched begin to pile up. Three run at once, and at
+// most two of those are long, so a range of gigabytes never keeps the others' runs in memory.
+//
+// The largest runs of the dedup table have most of a day's ids, in pages of 4 KB. Indexes and filters share a sixth of
+// --memory, and up to a third while the journal is small. When that is short, the filters of those runs are folded to
+// half their size, then to a quarter, and then dropped. Each step has more new ids read a page. The index has each
+// page's latest timestamp, so live holds are found without reading old pages.
 //
 // A large run is cut into files of 4 MiB, whose indexes have their first and last keys. If there is no room to merge
 // all of a tree, a pass rewrites each file by itself, without the pairs that a newer run hides or another range owns.
