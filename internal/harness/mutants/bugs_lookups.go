@@ -45,6 +45,9 @@ var _ = register([]bug{
 	{name: "odd-filter-is-folded", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/index.go", "if len(f)%16 != 0 {", "if f = f[:len(f)&^15]; false {"},
 	}},
+	{name: "scan-misplaces-key-beyond-level", unit: "storage/sortedrun", edits: []edit{
+		{"storage/sortedrun/stack.go", "case strings.HasPrefix(wire.View(key), shared):", "case strings.HasPrefix(shared, \"\"):"},
+	}},
 	{name: "locator-ignores-tie", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/finder.go", "if tied {", "if tied && false {"},
 	}},

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchkv/larch/internal/storage/bufferpool"
+	"github.com/larchkv/larch/internal/storage/page"
 )
 
 // serve has the files among some runs served, and their pages loaded if warm is set.
@@ -38,6 +39,46 @@ func findAll(f *Folder, runs []*Run, keys []string) []Lookup {
 	new(Finder).Find(lookups, true)
 	f.pool.Maintain()
 	return lookups
+}
+
+func TestAStackNamesJustTheFilesThatAScanCanNeed(t *testing.T) {
+	random, f := rand.New(rand.NewPCG(5, 6)), newFolder(t, Limits{Files: 3, Bytes: 1 << 20})
+	draw := func() string {
+		prefixes := []string{"", "a", "shop/", "shop/cart/", "shop/gtin/000000000000000000", "z"}
+		return prefixes[random.IntN(len(prefixes))] + "0123"[random.IntN(4):][:random.IntN(2)] + "0\x00"[random.IntN(3):]
+	}
+	for round := range 200 {
+		drawn := map[string]bool{}
+		for len(drawn) < 8 {
+			if key := draw(); key != "" && (round%2 == 0 || strings.HasPrefix(key, "shop/")) {
+				drawn[key] = true
+			}
+		}
+		var files []*Run // each has one key, the highest first
+		for _, key := range slices.Backward(slices.Sorted(maps.Keys(drawn))) {
+			w := NewWriter(page.Rows, 1)
+			w.Add([]byte(key), []byte("value"))
+			file, err := f.Create(w)
+			if err != nil {
+				t.Fatal(err)
+			}
+			run, err := file.Finish()
+			if err != nil {
+				t.Fatal(err)
+			}
+			files = append(files, run)
+		}
+		stack := f.NewStack(new(StackCache), nil, files)
+		for range 50 {
+			lower, upper := draw(), draw()
+			isOutside := func(r *Run) bool { return r.Extent().First < lower || upper != "" && r.Extent().First >= upper }
+			named := stack.AppendRunsWithin(nil, []byte(lower), []byte(upper))
+			want := slices.DeleteFunc(slices.Clone(files), isOutside)
+			if len(named) > len(want)+2 || !slices.Equal(slices.DeleteFunc(slices.Clone(named), isOutside), want) {
+				t.Fatalf("from %q to %q, among %q, the Stack names %d files", lower, upper, slices.Sorted(maps.Keys(drawn)), len(named))
+			}
+		}
+	}
 }
 
 func TestAFoldedFilterAdmitsAllItsKeysWhateverItsSize(t *testing.T) {

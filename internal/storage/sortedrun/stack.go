@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -80,6 +81,36 @@ func (s *Stack) memberFor(l *level, key []byte) int32 {
 	return l.to - int32(len(tied)) + int32(sort.Search(len(tied)-1, func(i int) bool {
 		return tied[i].run.Extent().First <= string(key)
 	}))
+}
+
+// AppendRunsWithin appends, newest first, the runs that may have keys from lower up to upper, which is no bound if it is
+// empty. Its cost follows the levels, however many files each has. It reads no index, and so needs no Section.
+func (s *Stack) AppendRunsWithin(runs []*Run, lower, upper []byte) []*Run {
+	for i := range s.levels {
+		l := &s.levels[i]
+		highest := l.from
+		if len(upper) > 0 {
+			highest = s.memberNear(l, upper)
+		}
+		for place, lowest := highest, s.memberNear(l, lower); place <= lowest; place++ {
+			runs = append(runs, s.members[place].run)
+		}
+	}
+	return runs
+}
+
+// memberNear is memberFor of a key that may lie beyond either end of the level, and then gives the member at that end.
+func (s *Stack) memberNear(l *level, key []byte) int32 {
+	if l.to-l.from == 1 {
+		return l.from
+	}
+	switch shared := s.members[l.from].run.Extent().First[:l.skip]; {
+	case strings.HasPrefix(wire.View(key), shared):
+		return s.memberFor(l, key)
+	case string(key) < shared:
+		return l.to - 1
+	}
+	return l.from
 }
 
 // addHeads completes a level of several members.

@@ -13,7 +13,23 @@ type Excerpt struct{ runs []*sortedrun.Run }
 
 // Excerpt captures the pairs of a tree that lie within b. Its reads must stay within b too.
 func (r *Range) Excerpt(t Tree, b Bounds) Excerpt {
-	return Excerpt{append(runsOf(r.unsaved(t, b)), r.hold(t)...)}
+	runs := runsOf(r.unsaved(t, b))
+	unsaved := len(runs)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	runs = r.trees[t].appendRunsWithin(runs, b)
+	ref(runs[unsaved:])
+	return Excerpt{runs}
+}
+
+// appendRunsWithin appends, newest first, the tree's runs that may have keys within b. A store's tree has hundreds of
+// files, of which a short scan needs one from each run. Only a Stack knows which, so a tree that has none gives them all.
+func (t *tree) appendRunsWithin(runs []*sortedrun.Run, b Bounds) []*sortedrun.Run {
+	const usualRuns = 16
+	if stack := t.stack.Of(t.layers.Load()); stack != nil {
+		return stack.AppendRunsWithin(slices.Grow(runs, usualRuns), b.Lower, b.Upper)
+	}
+	return append(runs, runsOf(t.current())...)
 }
 
 // Close lets go of the runs.

@@ -35,9 +35,9 @@ func (a *Lookahead) follow(r *Range, t Tree, name []byte, since time.Duration) {
 
 // FollowWithScan reads the pages with which a ScanSince of such a range will begin.
 func (a *Lookahead) FollowWithScan(r *Range, b Bounds, since time.Duration) {
-	layers := r.trees[IDs].current()
-	for i := range layers {
-		if a.followUps.fetched.Fetch(layers[i].Run, b.Lower, b.Upper, since) != nil {
+	var usualRuns [32]*sortedrun.Run
+	for _, run := range r.trees[IDs].appendRunsWithin(usualRuns[:0], b) {
+		if a.followUps.fetched.Fetch(run, b.Lower, b.Upper, since) != nil {
 			a.noteCold(r)
 		}
 	}
