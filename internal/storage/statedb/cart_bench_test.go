@@ -41,14 +41,14 @@ var (
 	cartSeconds   = flag.Int("carts.seconds", 600, "how long its shop trades; the last third is measured")
 	cartSaveBytes = flag.Int("carts.save-bytes", 1<<20, "the size at which its ranges are saved")
 	cartHistory   = flag.Duration("carts.history", 0, "how much history it keeps")
+	cartRate      = flag.Int("carts.rate", 1300, "carts a second in each store; the default is the mean at 30,000")
+	singleHolds   = flag.Bool("carts.single-holds", false, "give each line a hold of its own")
 	cartOldNames  = flag.Int("carts.old-names", 0, "the names that each store begins with; a day leaves 20 million")
 	cartTreeBytes = flag.Int64("carts.tree-bytes", statedb.DefaultTreeBytes, "the size at which a tree's runs go to a file")
 )
 
-// A node of the shop has 23 stores, of which the average one has 1,300 carts a second at the goal.
 const (
 	nodeStores, storeProducts = 23, 40_000_000
-	storeCartsPerSecond       = 1300
 	readsPerCart              = 10
 	// poolPercent of a node's memory is what its heap leaves to the buffer pool.
 	poolPercent = 45
@@ -97,7 +97,7 @@ func BenchmarkCarts(b *testing.B) {
 		}
 	}
 
-	carts, total := float64(measuredSeconds*len(n.shops)*storeCartsPerSecond), time.Duration(0)
+	carts, total := float64(measuredSeconds*len(n.shops)**cartRate), time.Duration(0)
 	for stage, took := range n.took {
 		total += took
 		b.ReportMetric(float64(took.Microseconds())/carts, stage+"-µs")
@@ -174,7 +174,7 @@ func (n *cartNode) applyAll(s *cartShop, entries []*pb.Entry) {
 			n.lookahead.Reset()
 		})
 		if entries = entries[covered:]; s.leads {
-			reads := s.makeReads(covered * readsPerCart * storeCartsPerSecond / entriesPerSecond)
+			reads := s.makeReads(covered * readsPerCart * *cartRate / entriesPerSecond)
 			n.timed("read", func() { n.reader.ReadAll(reads, 0) })
 		}
 		if s.machine.UnsavedBytes() >= *cartSaveBytes {
@@ -316,29 +316,44 @@ func (s *cartShop) schedule(second int, key string, c command.Command) {
 
 // beginCart schedules a reserve and its ending: seven in ten are extended and sold, one is released, and two expire.
 func (s *cartShop) beginCart(second int) {
+	ending, due := s.random.IntN(10), second+int(30*math.Pow(16, s.random.Float64()))
+	follow := func(key, hold string, extend, release, expire command.Op) {
+		switch {
+		case ending < 7:
+			s.schedule(due, key, command.Command{Op: extend, ID: hold, M: cartTTL.Milliseconds()})
+		case ending < 8:
+			s.schedule(due, key, command.Command{Op: release, ID: hold})
+		default:
+			s.schedule(second+int(cartTTL.Seconds())+2, key, command.Command{Op: expire})
+		}
+	}
 	var lines []byte
 	for range 1 + s.random.IntN(6) {
-		lines = command.AppendLines(lines, command.Line{Key: s.popularKey(), Quantity: 1 + s.random.Int64N(3)})
+		line := command.Line{Key: s.popularKey(), Quantity: 1 + s.random.Int64N(3)}
+		if lines = command.AppendLines(lines, line); *singleHolds {
+			hold := s.newID()
+			s.schedule(second, line.Key, command.Command{Op: command.Reserve, ID: hold, N: line.Quantity, M: cartTTL.Milliseconds()})
+			follow(line.Key, hold, command.Extend, command.Release, command.StockSettle)
+		}
 	}
-	name := s.prefix + "cart/" + s.newID()
-	s.schedule(second, name, command.Command{Op: command.CartReserve, N: 1, M: cartTTL.Milliseconds(), Value: string(lines)})
-	switch ending, due := s.random.IntN(10), second+int(30*math.Pow(16, s.random.Float64())); {
-	case ending < 7:
-		s.schedule(due, name, command.Command{Op: command.CartExtend, M: cartTTL.Milliseconds()})
-	case ending < 8:
-		s.schedule(due, name, command.Command{Op: command.CartRelease})
-	default:
-		s.schedule(second+int(cartTTL.Seconds())+1, name, command.Command{Op: command.CartTend})
+	if !*singleHolds {
+		name := s.prefix + "cart/" + s.newID()
+		s.schedule(second, name, command.Command{Op: command.CartReserve, N: 1, M: cartTTL.Milliseconds(), Value: string(lines)})
+		follow(name, "", command.CartExtend, command.CartRelease, command.CartTend)
 	}
 }
 
 // makeEntries makes the log of one second.
 func (s *cartShop) makeEntries(second int) {
-	const otherWrites, deliveryRows = storeCartsPerSecond * 83 / 100, 32
+	const deliveryRows = 32
+	otherWrites := *cartRate * 83 / 100
+	if *singleHolds { // which are 3.5 times as many writes
+		otherWrites = otherWrites * 7 / 2
+	}
 	add := func(key string, n int64) {
 		s.schedule(second, key, command.Command{Op: command.StockAdd, ID: s.newID(), N: n})
 	}
-	for range storeCartsPerSecond {
+	for range *cartRate {
 		s.beginCart(second)
 	}
 	for range otherWrites / 3 {
@@ -360,8 +375,11 @@ func (s *cartShop) makeEntries(second int) {
 		requests := append(commits, due[i*len(due)/entriesPerSecond:(i+1)*len(due)/entriesPerSecond]...)
 		commits = nil
 		for _, q := range requests {
-			if q.Commands[0].Op == command.CartExtend {
+			switch c := q.Commands[0]; c.Op {
+			case command.CartExtend:
 				commits = append(commits, command.Request{Key: q.Key, Commands: []command.Command{{Op: command.CartCommit, N: 1}}})
+			case command.Extend:
+				commits = append(commits, command.Request{Key: q.Key, Commands: []command.Command{{Op: command.Commit, ID: c.ID}}})
 			}
 		}
 		s.addEntry(time.Duration(second)*time.Second+time.Duration(i)*time.Second/entriesPerSecond, requests)
