@@ -37,6 +37,7 @@ const (
 	RangeThawed     Event = "range-thawed"     // the merge was aborted
 	MergeStarting   Event = "merge-starting"   // the right replica has stopped, and nothing is written yet
 	HoldsPostponed  Event = "holds-postponed"  // the slower range's clock has leapt
+	ClockSkipped    Event = "clock-skipped"    // ahead of a merge
 	MergeCommitted  Event = "merge-committed"  // the batch is in the store; the right group still has its keys
 	ReplicaStranded Event = "replica-stranded" // it cannot apply a merge, and needs a snapshot
 )
@@ -113,8 +114,23 @@ const (
 	ChecksumMismatch Event = "checksum-mismatch"
 )
 
-// FoundSlow concerns no one range: the node is to transfer all its leaderships.
-const FoundSlow Event = "found-slow"
+// These concern no one range.
+const (
+	FoundSlow       Event = "found-slow"       // the node is to transfer all its leaderships
+	CapacityLowered Event = "capacity-lowered" // the node is to lead a smaller share
+)
+
+// A leader begins to transfer its leadership, for one of these causes.
+const (
+	TransferForBalance Event = "transfer-for-balance"
+	TransferForHome    Event = "transfer-for-home"    // to a region that the range's rule prefers
+	TransferForMove    Event = "transfer-for-move"    // the range is leaving the node, or is about to merge
+	TransferForStop    Event = "transfer-for-stop"    // the node is shutting down
+	TransferForAilment Event = "transfer-for-ailment" // the node is stalled, full, uninformed, slow or at a dead link
+)
+
+// Transfers lists those causes.
+var Transfers = []Event{TransferForBalance, TransferForHome, TransferForMove, TransferForStop, TransferForAilment}
 
 // Stage is a part of the pipeline whose duration is worth knowing.
 type Stage string

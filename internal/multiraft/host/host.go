@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -53,6 +54,8 @@ type Config struct {
 	WallMillis func() int64
 	// CPUTime returns the processor time that the process has used. It must not block.
 	CPUTime func() time.Duration
+	// Slow says why the node has given up leading for being slow, if it has. It must not block.
+	Slow func() health.Slowness
 	// HasDeadLink reports whether some neighbour answers only through another. It must not block.
 	HasDeadLink func() bool
 	// Uninformed reports whether the node cannot yet vouch for access tokens; see health.State. It must be cheap.
@@ -108,6 +111,8 @@ type Tuning struct {
 	MergeBytes         int64  // likewise
 	SnapshotChunkBytes int
 	ChoreBytesPerSec   int64 // see chores.Config
+	// LeapHolds is the most live holds that a merge moves in its own entry. A range with more skips ahead of the merge.
+	LeapHolds int
 	// FeignNoRoom treats half of all snapshots as if they fitted only in place of the old state. It gains nothing, and is
 	// for the simulator, whose ranges are too small to need that: see journal/headroom.md.
 	FeignNoRoom bool
@@ -136,10 +141,11 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		Cores: cores, MemoryBytes: memoryBytes, IDWindow: ticks.DefaultWindow,
 		NearsMemoryLimit: func() bool { return true }, // for lack of a measure
 		TrimEntries:      10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
-		BusyRate: pace.DefaultBusyRate, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
+		BusyRate: pace.DefaultBusyRate, SaveBytes: 1 << 20, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		CompareRangeRate: 25, CompareNodeRate: 2000, PipelineCommands: lookaheadWrites,
-		SnapshotChunkBytes: 128 << 10, ChoreBytesPerSec: 256 << 20, Outliers: liveness.DefaultTuning(),
+		SnapshotChunkBytes: 128 << 10, ChoreBytesPerSec: 256 << 20, LeapHolds: 1000,
+		Outliers: liveness.DefaultTuning(),
 	}
 }
 

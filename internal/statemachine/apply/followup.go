@@ -2,6 +2,7 @@ package apply
 
 import (
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/calendar"
@@ -59,17 +60,39 @@ func endsCart(op command.Op) bool {
 func (a *Lookahead) followWithLines(m *Machine, cart string) {
 	a.name = statedb.CartName(a.name[:0], cart)
 	_ = m.trees.Get(statedb.Carts, a.name, func(value []byte) error {
-		_, encoded := statedb.SplitTimestamp(value)
-		err := a.record.Next(cart, wire.View(encoded))
-		for _, it := range a.record.Items {
-			if m.meta.Range.Contains(it.Key) {
-				a.trees.FollowWithRow(m.trees, wire.ViewBytes(it.Key))
-			}
-		}
-		clear(a.record.Items)
-		return err
+		a.followWithLinesOf(cart, value, m.trees, m.meta.Range)
+		return nil
 	})
 	a.name = a.name[:0]
+}
+
+// ending is a write that may end a cart, and the place of its record among a scout's look-ups.
+type ending struct {
+	cart  string
+	place int
+}
+
+// scoutLines is a scout's second pass. It sees only saved records, but a cart that is newer has its rows unsaved too.
+func (a *Lookahead) scoutLines(s *Shared) {
+	for _, e := range a.endings {
+		if a.scoutedAs != nil {
+			a.followWithLinesOf(e.cart, a.trees.Scouted(e.place), s.trees, a.scoutedAs)
+		}
+	}
+	clear(a.endings)
+	a.endings = a.endings[:0]
+	a.trees.ScoutFollowUps()
+}
+
+func (a *Lookahead) followWithLinesOf(cart string, stored []byte, trees *statedb.Range, d *keyspace.Descriptor) {
+	_, encoded := statedb.SplitTimestamp(stored)
+	_ = a.record.Next(cart, wire.View(encoded)) // the write will meet the error again
+	for i := range a.record.Items {
+		if key := a.record.Items[i].Key; d.Contains(key) {
+			a.trees.FollowWithRow(trees, wire.ViewBytes(key))
+		}
+	}
+	clear(a.record.Items)
 }
 
 // followWithSettling prepares for the scan that settles a key's row, if one is due. It returns the row if it is stock.
@@ -81,7 +104,8 @@ func (a *Lookahead) followWithSettling(m *Machine, key string) (row rules.Row) {
 		return err
 	})
 	if row.Indexed && row.Due < m.runningClock() {
-		a.trees.FollowWithScan(m.trees, statedb.ExpiryBounds(key, row.Due), row.Due)
+		a.trees.FollowWithScan(m.trees, statedb.ExpiryBounds(&a.name, key, row.Due), row.Due)
+		a.name = a.name[:0]
 	}
 	return row
 }

@@ -45,6 +45,8 @@ type Env struct {
 	Requests atomic.Uint64
 	// OnRecords is fed every change of the directory range.
 	OnRecords func(records []command.Record, version uint64)
+
+	tokens dedup.TokenStamps // of all that the machines have stored
 }
 
 // Machine is one replica's state: what the store has as of its last save, and the changes of the entries since.
@@ -95,7 +97,7 @@ func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range) *Machine {
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees}
 	m.shared.clock.Store(int64(meta.Clock))
-	m.shared.lastToken.Store(uint64(meta.LastToken))
+	m.noteUnseenTokens()
 	m.shared.hasEmbedded.Store(meta.HasEmbedded)
 	m.shared.origin.Store(math.MaxInt64 / 2) // no read comes before the first Backdate
 	m.shared.current.Store(meta.Range)
@@ -183,6 +185,11 @@ func (m *Machine) applyTimeAndWrites(e *entry.Entry, calls []*command.Call) erro
 		}
 	}
 	m.advanceTime(e.Header)
+	if m.meta.Skipping.IsPending() {
+		if err := m.goOnSkipping(); err != nil {
+			return err
+		}
+	}
 	return m.writeAll(&e.Requests, calls)
 }
 
@@ -246,15 +253,19 @@ func (m *Machine) runningClock() time.Duration {
 const recordPeriod = time.Second
 
 // Due returns the local time by which the range needs another entry, even an empty
-// one, to record its clock or to expire a hold. It is zero if it needs none.
+// one, to record its clock, to expire a hold or to go on with a Skip. It is zero if it needs none.
 func (m *Machine) Due() time.Duration {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const slack = 200 * time.Millisecond
 	expiry, live := m.meta.Expiries.Next(m.meta.Clock)
+	due := expiry + slack
+	if m.meta.Skipping.IsPending() && (!live || m.skipDue() < due) {
+		due, live = m.skipDue(), true
+	}
 	if !live || m.meta.Range.IsFrozen() {
 		return 0
 	}
-	expireAt := max(m.runsFrom+expiry-m.meta.Clock+slack, 1)
+	expireAt := max(m.runsFrom+due-m.meta.Clock, 1)
 	return min(expireAt, (m.clockAt + recordPeriod).Truncate(recordPeriod))
 }
 

@@ -123,6 +123,9 @@ func (w *Writer) makeRoom(key, value []byte) {
 	switch size := len(w.buffer) - w.start; {
 	case w.summary.Pairs == 0:
 		w.first, w.wanted = append(w.first, key...), w.pageBytes()
+		if w.Archive {
+			w.filter = w.filter.foldable()
+		}
 	case size >= w.wanted && size >= leastPagePairs*len(key) && w.pairs >= leastPagePairs, size+len(value) >= maxPageBytes:
 		w.separators = wire.Bytes(w.separators, key[:page.Shared(key, w.builder.Key())+1])
 		w.endPage()

@@ -117,7 +117,9 @@ func (c *Cluster) Add() *Machine {
 		cluster: c, zone: fmt.Sprint("zone", c.Config.Zone(index, c.Config.Zones)), marks: marks{},
 		box: FirstBox, left: map[string]box{},
 	}
-	m.Addr = m.String()
+	if m.Addr = m.String(); m.ID > 9 { // larch init numbers the nodes in the order of their addresses
+		m.Addr = fmt.Sprintf("nn%04d", m.ID)
+	}
 	m.PlaceIn(c.Config.Region(index))
 	c.Machines = append(c.Machines, m)
 	return m
