@@ -79,6 +79,8 @@ func (f *failpoints) Took(s observe.Stage, d time.Duration) {
 	f.reach(string(s), 0)
 }
 
+func (f *failpoints) SlowEntry(e observe.SlowEntry) { f.metrics.SlowEntry(e) }
+
 func (f *failpoints) disk(fs vfs.FS) vfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
