@@ -3,6 +3,7 @@
 // A node has one Controller. It times how long tasks wait for the node's processors and workers, and while that is
 // too long it limits the node's two queues: the calls under way, and the input that is unread. It also bounds the
 // memory of the calls that wait in ranges. Whoever is refused for the load sends less: see package router.
+// New work is refused first, then the endings of carts and holds, and never what a cart that was accepted still needs.
 //
 // It turns away only a copy of a call that has not been proposed, and that copy never will be. So the clock decides
 // how much is refused, and never whether an answer is true. Refuse also counts what others turn away.
@@ -39,8 +40,7 @@ type Config struct {
 	Runtime     sched.Runtime
 	Cores       int
 	MemoryBytes int64
-	Main        sched.Pool   // whose tasks wait for nothing but a processor
-	Disk        []sched.Pool // whose tasks may wait for the disk
+	Main        sched.Pool // whose tasks wait for nothing but a processor
 }
 
 // Controller admits a node's calls. Any goroutine may use it.
@@ -55,6 +55,7 @@ type Controller struct {
 	mu                          sync.Mutex
 	processorProbes, diskProbes probes
 	front                       func() time.Duration // see WatchFront
+	followersBehind             func() bool          // see WatchRanges
 	sampled                     time.Duration
 	// surplusRefusals is by how many the recent refusals for the load have exceeded mostRefusals for each admitted call.
 	surplusRefusals float64
@@ -64,17 +65,25 @@ type Controller struct {
 // New returns a Controller that has refused nothing.
 func New(cfg Config) *Controller {
 	rt := cfg.Runtime
-	c := &Controller{rt: rt, sampled: rt.Now()}
+	c := &Controller{rt: rt, sampled: rt.Now(), followersBehind: func() bool { return false }}
 	c.maxBytes = max(int64(max(4, cfg.Cores))*bytesPerCore, cfg.MemoryBytes/memoryShare)
 	c.processorProbes = probes{{rt: rt, pool: processors{rt}}, {rt: rt, pool: cfg.Main}}
-	for _, pool := range cfg.Disk {
-		c.diskProbes = append(c.diskProbes, &probe{rt: rt, pool: pool})
-	}
 	for i := range c.limits {
 		c.limits[i].share = 1
 		c.limits[i].enforce(unbounded)
 	}
 	return c
+}
+
+// WatchRanges adds to the delay of Serving the waits in the pools whose tasks may wait for the disk. followersBehind
+// reports whether the node's followers have so much to apply that they compete for its processors. It must be cheap.
+func (c *Controller) WatchRanges(followersBehind func() bool, diskPools ...sched.Pool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.followersBehind = followersBehind
+	for _, pool := range diskPools {
+		c.diskProbes = append(c.diskProbes, &probe{rt: c.rt, pool: pool})
+	}
 }
 
 // WatchFront adds to every stage's delay the time for which clients' connections wait to be read.
@@ -142,15 +151,25 @@ func (c *Controller) Open(stage Stage, underWay int64) Quota {
 	return Quota{controller: c, stage: stage, bounds: l.inForce(), underWay: underWay}
 }
 
-// Take reports whether a call may begin. One of high priority may go beyond the limit by half.
+// Take reports whether a call may begin.
+//
+// A cart is admitted as a whole, when its caller's command is. The writes that its driver then makes are never refused
+// for the load, since they would only come again. They take the place of new calls, and so slow the node's intake.
+// A caller's command of high priority is refused only behind far longer queues than a new one.
 func (q *Quota) Take(call *command.Call) bool {
 	ahead := q.underWay + q.taken
-	if q.bounds.allow(call, ahead) || call.HighPriority() && q.bounds.widened().allow(call, ahead) {
+	if q.bounds.allow(call, ahead) || isOwed(call) || call.HighPriority() && q.bounds.widened().allow(call, ahead) {
 		q.taken++
 		return true
 	}
 	q.refused++
 	return false
+}
+
+// isOwed reports whether a call is a driver's write for something that has been accepted already.
+func isOwed(call *command.Call) bool {
+	op := call.Commands[0].Op
+	return op.Internal() && op.Writes()
 }
 
 // Close tells the Controller what was done with the quota.
@@ -164,7 +183,7 @@ func (q *Quota) Close() {
 	if q.refused == 0 {
 		return
 	}
-	l.refusingUntil.Store(int64(c.rt.Now() + linger))
+	l.refusingUntil.Store(int64(c.rt.Now() + staysInForce))
 	if q.stage == Routing { // a router finishes its calls itself
 		c.refused[command.Overloaded].Add(q.refused)
 	}
@@ -179,7 +198,7 @@ func (c *Controller) sample(now time.Duration) {
 	for i := range c.limits {
 		busy = busy || c.limits[i].underWay.Load() >= leastCalls/2 || c.limits[i].refusing(now)
 	}
-	seen := reading{refusesEnough: c.weighRefusals(elapsed)}
+	seen := reading{refusesEnough: c.weighRefusals(elapsed), followersBehind: c.followersBehind()}
 	if busy && c.front != nil {
 		seen.turnWait = c.front()
 	}

@@ -22,13 +22,15 @@ type node struct {
 	*world.World
 	*Controller
 	main, disk lagging
+	isBehind   bool // its followers are
 }
 
 func newNode() *node {
 	n := &node{World: world.New(1, nil)}
 	rt := n.Spawn(0)
 	n.main.rt, n.disk.rt = rt, rt
-	n.Controller = New(Config{Runtime: rt, Main: &n.main, Disk: []sched.Pool{&n.disk}})
+	n.Controller = New(Config{Runtime: rt, Main: &n.main})
+	n.WatchRanges(func() bool { return n.isBehind }, &n.disk)
 	return n
 }
 

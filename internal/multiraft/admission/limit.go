@@ -18,17 +18,24 @@ const (
 	leastWork = 60 * time.Millisecond
 	// The node's patience is for how long it serves the input that it has found in a socket, before it refuses the
 	// rest. That begins at mostPatience, so that a node which has stood still can catch up.
-	leastPatience, mostPatience = 25 * time.Millisecond, 500 * time.Millisecond
+	leastPatience, mostPatience = 15 * time.Millisecond, 500 * time.Millisecond
 	// leastCalls may always be under way, so a few callers who each wait for their answer are never refused.
 	leastCalls = 256
 	// burstCalls may be under way on a node that has been idle, however long they wait at first.
 	burstCalls = 1024
 
-	// A limit changes by a factor of e in no less than responseTime.
-	responseTime = 200 * time.Millisecond
+	// priorityFactor widens the bounds for a call of high priority. New calls alone never fill that much.
+	priorityFactor = 4
+
+	// A limit changes by a factor of e in no less than responseTime. While it is in force it grows slowGrowth times
+	// more slowly, since the short queues are then its own doing, and the excess is still waiting to come.
+	responseTime, slowGrowth = 200 * time.Millisecond, 5
 	// averagingPeriod is the time over which the usual traffic is averaged.
 	averagingPeriod = time.Second
-	// linger is how long a limit stays in force after a refusal, though the queues be short.
+	// staysInForce is how long a limit lasts after a refusal, though the queues be short. That outlasts the throttles of
+	// the routers that were refused, so the calls that they have held back do not find the node without bounds.
+	staysInForce = time.Second
+	// linger is for how long a measured wait, or a refusal, still tells of the present.
 	linger = 100 * time.Millisecond
 )
 
@@ -44,14 +51,17 @@ func (b bounds) allow(call *command.Call, callsAhead int64) bool {
 	return callsAhead < leastCalls || callsAhead < b.calls && int64(call.BacklogMillis) <= b.backlogMillis
 }
 
-func (b bounds) widened() bounds { return bounds{b.calls * 3 / 2, b.backlogMillis * 3 / 2} }
+func (b bounds) widened() bounds {
+	return bounds{b.calls * priorityFactor, b.backlogMillis * priorityFactor}
+}
 
 // reading is what one sample has shown of the waits that a stage's calls meet.
 type reading struct {
-	turnWait      time.Duration // of a client's connection
-	processorWait time.Duration
-	diskWait      time.Duration // in the pools whose tasks may wait for the disk
-	refusesEnough bool          // see mostRefusals
+	turnWait        time.Duration // of a client's connection
+	processorWait   time.Duration
+	diskWait        time.Duration // in the pools whose tasks may wait for the disk
+	refusesEnough   bool          // see mostRefusals
+	followersBehind bool          // see Controller.WatchRanges
 }
 
 func (r reading) delay() time.Duration { return r.turnWait + r.processorWait + r.diskWait }
@@ -74,6 +84,10 @@ func (s *standingWait) follow(wait, elapsed time.Duration) time.Duration {
 // has fixed costs, which smaller batches only make dearer. So the bounds stop shrinking while they still leave the node
 // tens of milliseconds of work, and a call is refused only when others can use its processor. See
 // journal/refusing-without-idling.md.
+//
+// Followers that are far behind can always use it. Most of a write's cost is theirs, and comes after its answer, so
+// they fall ever further behind unless the node takes less. The bounds then have no such floor. See
+// journal/admitting-carts.md.
 type limit struct {
 	calls, backlogMillis atomic.Int64 // the bounds in force
 	refusingUntil        atomic.Int64
@@ -106,6 +120,9 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 	}
 	leastShare := float64(leastPatience) / float64(mostPatience)
 	ease := float64(target-delay) / float64(max(target, delay))
+	if ease > 0 && l.refusing(now) {
+		ease /= slowGrowth
+	}
 	l.share = min(1, max(leastShare, l.share*math.Exp(ease*float64(elapsed)/float64(responseTime))))
 	seen.turnWait, seen.diskWait = l.turnWait.follow(seen.turnWait, elapsed), l.diskWait.follow(seen.diskWait, elapsed)
 	if delay > target || l.refusing(now) {
@@ -120,6 +137,9 @@ func (l *limit) boundsFor(standing reading) bounds {
 	ceiling := max(burstCalls, l.open+l.rate*hiccup.Seconds())
 	// A queue for the disk is work in hand, however few calls are in it.
 	floor := max(leastCalls, l.rate*(leastWork-standing.diskWait).Seconds())
+	if standing.followersBehind {
+		floor = leastCalls
+	}
 	calls, patience := int64(max(floor, l.share*ceiling)), time.Duration(l.share*float64(mostPatience))
 	switch {
 	case standing.refusesEnough:

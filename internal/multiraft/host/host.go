@@ -31,19 +31,20 @@ import (
 
 // Config is what a Host needs.
 type Config struct {
-	Store    *datadir.Store // already adopted
-	Runtime  sched.Runtime
-	Workers  sched.Pool // the node's main pool, on which groups are stepped
-	Clock    *clustertime.Clock
-	Ticks    *ticks.Heard
-	Network  peer.Network
-	Mux      *peer.Mux
-	Liveness *liveness.Tracker
-	Fence    *fence.Fence
-	Observer observe.Observer
-	Logger   *slog.Logger
-	Carts    CartDriver
-	Build    formats.Build
+	Store     *datadir.Store // already adopted
+	Runtime   sched.Runtime
+	Workers   sched.Pool // the node's main pool, on which groups are stepped
+	Clock     *clustertime.Clock
+	Ticks     *ticks.Heard
+	Network   peer.Network
+	Mux       *peer.Mux
+	Liveness  *liveness.Tracker
+	Fence     *fence.Fence
+	Observer  observe.Observer
+	Logger    *slog.Logger
+	Carts     CartDriver
+	Admission *admission.Controller
+	Build     formats.Build
 	Tuning
 
 	// ReadTicks reads the directory's count linearizably. It must not block.
@@ -298,13 +299,10 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 			Store:   cfg.Store.State,
 			Runtime: rt, Observer: cfg.Observer, OnRecords: cfg.OnRecords, Build: cfg.Build,
 		},
-		pools: newPools(&cfg),
+		pools: newPools(&cfg), admission: cfg.Admission,
 		wheel: sched.NewWheel(rt, 50*time.Millisecond),
 	}
-	h.admission = admission.New(admission.Config{
-		Runtime: rt, Cores: cfg.Cores, MemoryBytes: cfg.MemoryBytes,
-		Main: h.pools.step, Disk: []sched.Pool{h.pools.apply, h.pools.fetch},
-	})
+	h.admission.WatchRanges(h.isFarBehind, h.pools.apply, h.pools.fetch)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.applyQueue.host, h.comparisons.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h

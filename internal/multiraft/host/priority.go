@@ -2,6 +2,7 @@ package host
 
 import (
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/sched"
 )
@@ -14,6 +15,10 @@ import (
 
 // farBehindBytes is the backlog of entries from which a node's followers compete.
 const farBehindBytes = 4 << 20
+
+// longestFollowerTurn bounds what each step of a caller's command waits for a follower that competes. If the followers
+// need more than such turns give them, admission makes room by taking fewer calls.
+const longestFollowerTurn = 2 * time.Millisecond
 
 // behindPool has the workers with which they do. Most nodes never need those, so they are started on first use.
 type behindPool struct {
@@ -71,7 +76,7 @@ func (a *applier) makeWay() (writes int) {
 		return lowPriorityWrites
 	case !a.leads() && a.group.share.Idle():
 		if a.yieldSparingly == nil {
-			a.yieldSparingly = sched.YieldSparingly(rt)
+			a.yieldSparingly = sched.YieldSparinglyWithin(rt, longestFollowerTurn)
 		}
 		a.yieldSparingly()
 	}

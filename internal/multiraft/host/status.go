@@ -7,7 +7,6 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
@@ -147,6 +146,3 @@ func (h *Host) Refused(why command.Status) uint64 { return h.admission.Refused(w
 
 // Refusals counts the writes that the ranges led here have answered with a refusal, but for those of carts that waited.
 func (h *Host) Refusals() *command.Refusals { return &h.counts.refusals }
-
-// Admission returns the node's controller, for its router.
-func (h *Host) Admission() *admission.Controller { return h.admission }

@@ -379,7 +379,7 @@ func (r *Router) judge(w *work, f *Flight, a *attempt) {
 		}
 		// A cart that has been accepted is finished in any case. To stop asking would save nothing, and leave it in doubt.
 		awaitsCart := f.inDoubt && f.call.Commands[0].Op.Cart()
-		if a.Status == command.Overloaded && (f.call.WaitOnOverload || awaitsCart) || a.node.window.mayRetry(f) {
+		if a.Status == command.Overloaded && (f.call.WaitOnOverload || awaitsCart) || a.node.window.mayRetry(f, r.now(w)) {
 			r.pause(w, f)
 		} else {
 			r.giveUp(w, f)

@@ -4,12 +4,17 @@ import (
 	"math"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
 )
 
 const (
 	// excess is how many calls a node is sent for each that it serves. Its refusals are how we learn that it has capacity again.
-	excess = 1.5
+	excess = 1.2
+	// A throttle lapses once the node has refused nothing for throttleLasts. Lifting it sooner would flood a node that
+	// was keeping up only because of it. A node that serves nothing, as when it has stalled or has transferred its
+	// leaderships, gives no rate to go by. Its throttle lapses after idleThrottleLasts.
+	throttleLasts, idleThrottleLasts = 500 * time.Millisecond, 100 * time.Millisecond
 	// toleratedRefusals is how many refusals are put down to chance.
 	toleratedRefusals = 8
 	// decayTime is the time in which an outcome loses all but 1/e of its weight.
@@ -29,6 +34,9 @@ const (
 	// A call that a node refuses is sent again at most maxRetries times. Each
 	// retry costs the node's budget as much as retryCost answers bring in.
 	maxRetries, retryCost, retryBudget = 2, 10, 1000
+	// retryAge is the age from which a new call that is refused for the load is not sent again. It has stood in the
+	// node's queue once, and its caller should hear of the refusal before it has done so again.
+	retryAge = queueTarget / 2
 
 	// A node refuses writes once a few megabytes are waiting, and has to read each one to do that. So those
 	// of largeBytes wait here, where they are in memory anyway, while largeWindowBytes of them are out.
@@ -46,7 +54,7 @@ const (
 type window struct {
 	served, refused float64 // lately; the latter by the node or by us
 	agedAt          time.Duration
-	until           time.Duration // the throttling lapses unless the node goes on refusing, as one that has transferred its leaderships does not
+	until           time.Duration // when the throttle lapses
 
 	open, maxOpen int           // copies that are out, whether or not their calls still wait for them
 	base          time.Duration // what one takes when it meets no queue to speak of
@@ -65,7 +73,10 @@ type window struct {
 func (win *window) noteServed() { win.served, win.spent = win.served+1, max(win.spent-1, 0) }
 
 func (win *window) noteOverloaded(now time.Duration) {
-	win.refused, win.until = win.refused+1, now+decayTime/2
+	win.refused, win.until = win.refused+1, now+throttleLasts
+	if win.served < 1 {
+		win.until = now + idleThrottleLasts
+	}
 }
 
 // noteWasted precedes noteAnswer if the answer came after its caller's deadline.
@@ -121,7 +132,11 @@ func (win *window) allows(rt sched.Runtime, now time.Duration) bool {
 
 // mayRetry decides whether to send again what the node has refused. Retries are
 // kept to a tenth of the useful work, so they ride out a burst but cannot feed an overload.
-func (win *window) mayRetry(f *Flight) bool {
+func (win *window) mayRetry(f *Flight, now time.Duration) bool {
+	hasQueued := f.refusal.cause == command.NodeLoad && now-f.started >= retryAge
+	if hasQueued && !f.inDoubt && !f.call.HighPriority() {
+		return false
+	}
 	if f.retries == maxRetries || win.spent+retryCost > retryBudget {
 		return false
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/cluster/ticker"
 	"github.com/larchkv/larch/internal/cluster/upgrade"
+	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/pace"
@@ -57,6 +58,9 @@ func assemble(c *Core) (*Member, error) {
 	})
 	m.Ticker.Learn(m.Directory.Record(ticker.RecordName))
 	m.LearnHistoryWindow()
+	m.Admission = admission.New(admission.Config{
+		Runtime: rt, Cores: cfg.Host.Cores, MemoryBytes: cfg.Host.MemoryBytes, Main: m.Workers,
+	})
 	m.Carts = m.newCartDriver(cfg)
 	m.Governor = leadership.New(leadership.Config{
 		Runtime: rt, Liveness: m.Liveness, Cores: func() int { return cfg.Processors().Cores },
@@ -67,7 +71,7 @@ func assemble(c *Core) (*Member, error) {
 	}
 	m.warnOfWindow(cfg)
 	m.warnOfRegion(cfg)
-	m.Router.SetAdmission(m.Host.Admission())
+	m.Router.SetAdmission(m.Admission)
 	m.Host.SetRoute(func(c *command.Call, timeout time.Duration) { m.Router.Start(c, timeout) })
 	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
@@ -95,7 +99,7 @@ func assemble(c *Core) (*Member, error) {
 		Report: m.report, Vitals: func() liveness.Vitals { return m.vitals(&cfg, s) }, Syncing: s.Log.Stuck, Syncs: s.Syncs,
 		IsAbroad: m.isAbroad,
 	})
-	m.Governor.Start(leadership.Self{Shedding: m.Host.Admission().Shedding, Load: m.rebalancer.Load})
+	m.Governor.Start(leadership.Self{Shedding: m.Admission.Shedding, Load: m.rebalancer.Load})
 	m.Directory.Start(m.Router)
 	m.Upgrader.Start()
 	m.rebalancer.Start()
@@ -143,8 +147,8 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime,
 		Slow: m.Governor.Slow, HasDeadLink: m.hasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
-		Compatriots: m.compatriots,
-		Abreast:     m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
+		Compatriots: m.compatriots, Admission: m.Admission,
+		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		RangeBefore: m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,

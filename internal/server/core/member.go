@@ -16,6 +16,7 @@ import (
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/cluster/ticker"
 	"github.com/larchkv/larch/internal/cluster/upgrade"
+	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/pace"
@@ -40,7 +41,8 @@ type Member struct {
 	Ticks     *ticks.Heard   // the latest tick, and with it the id window
 	Ticker    *ticker.Ticker // reads and changes those in the directory
 	Liveness  *liveness.Tracker
-	Governor  *leadership.Governor // decides how much the node leads
+	Governor  *leadership.Governor  // decides how much the node leads
+	Admission *admission.Controller // decides what it refuses, in the Host and in the Router
 	Host      *host.Host
 	Directory *directory.Directory
 	Readiness *readiness.Probe

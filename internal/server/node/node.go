@@ -237,7 +237,7 @@ func (n *node) becomeMember(m *core.Member) {
 	}
 	n.network.Start(n.port)
 	m.Rounds.Follow(cpuload.NewMeter().Share)
-	m.Host.Admission().WatchFront(n.reactor.Delay)
+	m.Admission.WatchFront(n.reactor.Delay)
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
 	n.redis.Open(resp.Node{
 		Router: m.Router, Cluster: m.Cluster, IDWindow: func() time.Duration { return m.Ticks.Reading().Window },
