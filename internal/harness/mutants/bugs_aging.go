@@ -15,8 +15,7 @@ var _ = register([]bug{
 		{"storage/statedb/segments.go", "isUnused = s.refs == 0", "isUnused = s.liveBytes == 0"},
 	}},
 	{name: "segment-not-synced", edits: []edit{
-		{"storage/statedb/segments.go", "file = vfs.NewSyncingFile(file,", "_ = vfs.NewSyncingFile(file,"},
-		{"storage/statedb/segments.go", "err, file.Sync(), ", "err, "},
+		{"storage/statedb/segments.go", "err, file.SyncData(), ", "err, "},
 	}},
 	{name: "settling-not-looked-ahead", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/followup.go", "if row.Indexed && row.Due <", "if false && row.Due <"},
