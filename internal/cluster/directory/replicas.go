@@ -42,7 +42,7 @@ func (f *Fleet) CheckReplicas(replicas int) error {
 		return fmt.Errorf("one zone would have most of each range's %d replicas, so the cluster could no longer "+
 			"do without it; first add %d more to the nodes of the smaller zones", replicas, replicas-places)
 	}
-	return nil
+	return f.checkSurvival(replicas)
 }
 
 // SetReplicas replaces a version of that setting by a number that has passed CheckReplicas. It is safe to repeat.

@@ -27,15 +27,6 @@ func (f *Fleet) takeRules(rec command.Record) {
 	f.RulesVersion = rec.Epoch
 }
 
-// CheckRuleChange says why the fleet's nodes could not meet the homes and the survival that next asks for, in words for
-// an operator. next is the fleet's rules after the one with this prefix has been set or removed.
-func (f *Fleet) CheckRuleChange(next keyrules.Set, prefix string) error {
-	if r, _ := next.Find(prefix); !r.Placement.IsZero() {
-		return errors.New("--home and --survive need regions, and no node has one")
-	}
-	return nil
-}
-
 // CatchUpOnRules is a CatchUp that reads the rules from the directory range itself.
 func (d *Directory) CatchUpOnRules(done func(error)) { d.catchUp(rulesName, done) }
 

@@ -36,11 +36,11 @@ const (
 	leastShare = 10
 )
 
-// Party is a node that would gain or lose a replica by a move, and what it holds.
+// Party is a node that would gain or lose a replica by a move, and what it carries.
 type Party struct {
 	Node  keyspace.NodeID
 	Takes bool
-	Held  Weight
+	Load
 }
 
 // Balancer makes one round of a node's decisions for the sake of balance. It writes them into its View.
@@ -61,10 +61,15 @@ type Balancer struct {
 func NewBalancer(v *View) *Balancer {
 	b := &Balancer{View: v}
 	var rates []float64
+	var nearby Weight // what the nodes of this one's region lead
+	compatriots := 0.0
 	for _, id := range slices.Sorted(maps.Keys(v.Nodes)) {
 		if v.accepts(id) {
 			rates, b.meanCapacity = append(rates, v.Nodes[id].Led[Rate]), b.meanCapacity+v.Nodes[id].Capacity
 			b.heldUnit, b.ledUnit = b.heldUnit.Plus(1, v.Nodes[id].Held), b.ledUnit.Plus(1, v.Nodes[id].Led)
+			if v.hasHomes() && v.regionOf(id) == v.regionOf(v.Self) {
+				nearby, compatriots = nearby.Plus(1, v.Nodes[id].Led), compatriots+1
+			}
 		}
 		for _, set := range v.Of(id) {
 			if set[0] == id && !slices.ContainsFunc(set, func(id keyspace.NodeID) bool { return !v.inOrder(id) }) {
@@ -84,6 +89,10 @@ func NewBalancer(v *View) *Balancer {
 		slices.Sort(rates)
 		b.ledUnit[Rate] = max(rates[len(rates)/2], leastUnit[Rate])
 	}
+	// Regions that are nobody's home lead nothing, and beside them any gap would look vast.
+	for i := range nearby {
+		b.ledUnit[i] = max(b.ledUnit[i], nearby[i]/max(compatriots, 1))
+	}
 	return b
 }
 
@@ -96,7 +105,8 @@ func gain(w Weight, times float64, gap, unit, friction Weight) (sum float64) {
 }
 
 // moveGain is the gain of a move for each copy that it takes, or zero if it is uncalled for.
-func (b *Balancer) moveGain(w Weight, parties []Party) float64 {
+func (b *Balancer) moveGain(r *Range, parties []Party) float64 {
+	w, leading := r.Weight, b.leadingGain(r, parties)
 	var gap Weight
 	copies, busiest := 0.0, 0.0
 	for _, p := range parties {
@@ -108,11 +118,26 @@ func (b *Balancer) moveGain(w Weight, parties []Party) float64 {
 	}
 	if w[Rate] < heavyShare*max(b.ledUnit[Rate], busiest-b.heldUnit[Rate]) {
 		w[Rate] = 0
-		if !b.calledFor(parties) {
+		if leading <= 0 && !b.calledFor(parties) {
 			return 0
 		}
 	}
-	return gain(w, copies, gap, b.heldUnit, moveFriction) / max(copies, 1)
+	return (leading + gain(w, copies, gap, b.heldUnit, moveFriction)) / max(copies, 1)
+}
+
+// leadingGain is the gain of a move that takes a range from this node to another of the same home, which must then lead
+// it. With one replica in each region, no transfer could even out what such nodes lead.
+func (b *Balancer) leadingGain(r *Range, parties []Party) float64 {
+	if !b.hasHomes() || len(b.Fleet.PlacementOf(r.Descriptor).Home) == 0 {
+		return 0
+	}
+	region := b.regionOf(b.Self)
+	from := slices.IndexFunc(parties, func(p Party) bool { return p.Node == b.Self })
+	to := slices.IndexFunc(parties, func(p Party) bool { return p.Takes && b.regionOf(p.Node) == region })
+	if from < 0 || to < 0 || b.countIn(r.StayingVoters(), region) > 1 {
+		return 0
+	}
+	return b.transferGain(r.Weight, parties[from].Load, parties[to].Load, homeMoveFriction)
 }
 
 // calledFor reports whether some party is in need of a move, and none that is short gives.
@@ -138,15 +163,27 @@ func (b *Balancer) calledFor(parties []Party) (needed bool) {
 }
 
 // WorthMoving reports whether a range should move between these nodes.
-func (b *Balancer) WorthMoving(w Weight, parties []Party) bool { return b.moveGain(w, parties) > 0 }
+func (b *Balancer) WorthMoving(r *Range, parties []Party) bool { return b.moveGain(r, parties) > 0 }
 
 // Surplus counts the replicas for which this node should look for homes beyond its neighbours.
 func (v *View) Surplus() int {
 	return max(0, int(v.Nodes[v.Self].Held[Count]-highWater*v.share(v.Self)))
 }
 
-// share is how many replicas a node would have if its zone were even.
-func (v *View) share(id keyspace.NodeID) float64 { return float64(v.Ranges) * v.part[id] }
+// share is how many replicas a node would have if its zone or its region were even.
+// How many a region has depends on the homes, if there are any. Its nodes that are known then stand for all.
+func (v *View) share(id keyspace.NodeID) float64 {
+	if !v.hasHomes() {
+		return float64(v.Ranges) * v.part[id]
+	}
+	held, nodes, region := 0.0, 0.0, v.regionOf(id)
+	for other, n := range v.Nodes { // the counts are whole numbers, so their order does not matter
+		if (other == id || v.inOrder(other)) && v.regionOf(other) == region {
+			held, nodes = held+n.Held[Count], nodes+1
+		}
+	}
+	return held / max(nodes, 1)
+}
 
 // Preview shows the Balancer a range that it may be asked to Move. While any can do good by a single
 // copy, none is moved by more: a newcomer would be filled sooner, but at twice the cost.
@@ -169,15 +206,18 @@ func (b *Balancer) bestSet(r *Range, oneCopy bool) (best Copyset) {
 	if slices.ContainsFunc(r.Members, func(m keyspace.Member) bool { return b.Nodes[m.Node] == nil }) {
 		return nil
 	}
-	bestGain := 0.0
+	bestGain, demand := 0.0, b.demandOf(r.Descriptor)
 	parties := make([]Party, 0, 2*maxReplicas)
 	for _, set := range b.open {
-		parties = r.parties(parties[:0], set, func(id keyspace.NodeID) Weight { return b.Nodes[id].Held })
+		if !demand.allows(set) {
+			continue
+		}
+		parties = r.parties(parties[:0], set, func(id keyspace.NodeID) Load { return b.Nodes[id].Load })
 		// Only the newcomers need room. Otherwise one new node could never relieve full ones.
 		if slices.ContainsFunc(parties, func(p Party) bool { return p.Takes && (b.refuses(p.Node) || b.pressed(p.Node)) }) {
 			continue
 		}
-		if g := b.moveGain(r.Weight, parties); g > bestGain && (!oneCopy || len(parties) == 2) {
+		if g := b.moveGain(r, parties); g > bestGain && (!oneCopy || len(parties) == 2) {
 			best, bestGain = set, g
 		}
 	}
@@ -185,15 +225,15 @@ func (b *Balancer) bestSet(r *Range, oneCopy bool) (best Copyset) {
 }
 
 // parties appends those of r's move to a copyset.
-func (r *Range) parties(parties []Party, to Copyset, held func(keyspace.NodeID) Weight) []Party {
+func (r *Range) parties(parties []Party, to Copyset, loadOf func(keyspace.NodeID) Load) []Party {
 	for _, id := range to {
 		if _, member := r.On(id); !member {
-			parties = append(parties, Party{Node: id, Takes: true, Held: held(id)})
+			parties = append(parties, Party{Node: id, Takes: true, Load: loadOf(id)})
 		}
 	}
 	for _, m := range r.Members {
 		if !slices.Contains(to, m.Node) {
-			parties = append(parties, Party{Node: m.Node, Held: held(m.Node)})
+			parties = append(parties, Party{Node: m.Node, Load: loadOf(m.Node)})
 		}
 	}
 	return parties

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -19,19 +18,21 @@ const leastQuota = 4
 // For that, it and its partners may have a few more neighbours than usual.
 const donors, extraNeighbours = 8, 4
 
-// Copysets returns a fleet's copysets, mended for its present nodes. Each is
-// spread over as many zones as can be, and every node in service is in a few.
+// Copysets returns a fleet's copysets, mended for its present nodes and rules. Each is spread over as many regions and
+// zones as can be, and every node in service is in a few. Ranges that are to stay in one region have sets of their own.
 //
 // A change costs a move of every range in the set, so there are as few as
 // possible: a node that leaves is replaced in its sets, one that arrives gets
 // twins of others' sets or takes places from those that have too many, and sets
 // that are right stay as they are.
-func Copysets(f *directory.Fleet) []Copyset {
-	d := newDraft(f)
+func Copysets(f *directory.Fleet) []Copyset { return NewLayout(f).Sets }
+
+// mend returns the sets of the draft's nodes, given the old ones.
+func (d *draft) mend(old []Copyset, replicas int) []Copyset {
 	if d.size == 0 {
 		return nil
 	}
-	d.adopt(d.divide(f.Copysets, f.Replicas))
+	d.adopt(d.divide(old, replicas))
 	if lacking := slices.DeleteFunc(slices.Clone(d.pool), func(id keyspace.NodeID) bool { return len(d.of[id]) > 0 }); len(lacking) == 1 {
 		d.addTwins(lacking[0])
 	}
@@ -42,6 +43,7 @@ func Copysets(f *directory.Fleet) []Copyset {
 				changed = true
 			}
 		}
+		changed = d.grantWishes() || changed
 	}
 	sets := make([]Copyset, len(d.sets))
 	for i, s := range d.sets {
@@ -52,77 +54,58 @@ func Copysets(f *directory.Fleet) []Copyset {
 
 // draft is copysets being mended. Slices by node are indexed by its id.
 type draft struct {
-	pool    []keyspace.NodeID // the nodes that sets are made of
-	zone    []int             // by node, from 1; zero if not in the pool
-	size    int               // of a set
-	perZone int               // the most nodes of one zone in a set
-	quota   int               // the sets that each node should be in
+	pool      []keyspace.NodeID // the nodes that sets are made of
+	zone      []int             // by node, from 1; zero if not in the pool
+	region    []string          // by node
+	size      int               // of a set
+	perRegion int               // the most nodes of one region in a set
+	perZone   []int             // by node: the most nodes of its zone in a set
+	quota     int               // the sets that each node should be in
+	wishes    []wish            // that some of each node's sets must grant
 
 	sets []*Copyset
 	of   [][]*Copyset // by node
 }
 
-func newDraft(f *directory.Fleet) *draft {
-	nodes := candidates(f)
+// newDraft takes a pool of a fleet's nodes, whose regions are all empty if regions do not count.
+func newDraft(f *directory.Fleet, nodes []directory.Node) *draft {
 	if len(nodes) == 0 {
 		return &draft{}
 	}
 	ids := int(f.Nodes[len(f.Nodes)-1].ID) + 1
-	d := &draft{size: min(f.Replicas, len(nodes)), zone: make([]int, ids), of: make([][]*Copyset, ids), quota: 1}
+	d := &draft{
+		size: min(f.Replicas, len(nodes)), quota: 1,
+		zone: make([]int, ids), region: make([]string, ids), perZone: make([]int, ids), of: make([][]*Copyset, ids),
+	}
 	if d.size > 1 {
 		d.quota = max(neighbours/(d.size-1), leastQuota)
 	}
-	numbers, sizes := map[string]int{}, []int{}
+	// A region may have any minority, so that a home can have a pair of five.
+	d.perRegion = max(fewestPerDomain(nodes, directory.Node.RegionName, d.size), d.size/2)
+	byRegion, perZone, numbers := map[string][]directory.Node{}, map[string]int{}, map[string]int{}
 	for _, n := range nodes {
-		if numbers[n.Zone] == 0 {
-			sizes = append(sizes, 0)
-			numbers[n.Zone] = len(sizes)
-		}
-		d.pool, d.zone[n.ID] = append(d.pool, n.ID), numbers[n.Zone]
-		sizes[numbers[n.Zone]-1]++
+		byRegion[n.Region] = append(byRegion[n.Region], n)
 	}
-	for places := 0; places < d.size; {
-		d.perZone++
-		for _, size := range sizes {
-			if size >= d.perZone {
-				places++
-			}
+	for region, own := range byRegion {
+		perZone[region] = fewestPerDomain(own, directory.Node.FailureZone, min(d.perRegion, len(own)))
+	}
+	for _, n := range nodes {
+		if numbers[n.FailureZone()] == 0 {
+			numbers[n.FailureZone()] = len(numbers) + 1
 		}
+		d.pool = append(d.pool, n.ID)
+		d.zone[n.ID], d.region[n.ID], d.perZone[n.ID] = numbers[n.FailureZone()], n.Region, perZone[n.Region]
 	}
 	return d
 }
 
-// candidates returns the nodes in service. If they are too few for one set,
-// others stay on: a replica that is draining or away is better than none.
-func candidates(f *directory.Fleet) []directory.Node {
-	var serving, spare []directory.Node
-	for _, n := range f.Nodes {
-		if n.InService() {
-			serving = append(serving, n)
-		} else if n.State != directory.Removed {
-			spare = append(spare, n)
-		}
+// fewestPerDomain returns how many of a set's places one region or zone must be allowed, for the nodes to fill them all.
+func fewestPerDomain(nodes []directory.Node, domainOf func(directory.Node) string, places int) int {
+	most := 1
+	for directory.Places(nodes, domainOf, most) < places {
+		most++
 	}
-	reluctance := func(n directory.Node) (r int) {
-		if n.Gone {
-			r += 2
-		}
-		if !slices.ContainsFunc(f.Copysets, func(set Copyset) bool { return slices.Contains(set, n.ID) }) {
-			r++
-		}
-		return r
-	}
-	if lack := f.Replicas - len(serving); lack > 0 {
-		slices.SortStableFunc(spare, func(a, b directory.Node) int { return cmp.Compare(reluctance(a), reluctance(b)) })
-		serving = append(serving, spare[:min(lack, len(spare))]...)
-	}
-	return serving
-}
-
-// Spares reports whether an operator wants a node empty, and the others can do without it.
-func Spares(f *directory.Fleet, id keyspace.NodeID) bool {
-	n, _ := f.Node(id)
-	return n.State != directory.Active && !slices.Contains(candidates(f), n)
+	return most
 }
 
 // adopt keeps what it can of each old set, and fills the gaps.
@@ -144,7 +127,7 @@ func (d *draft) adopt(old []Copyset) {
 	for _, set := range partial {
 		// Ranges on a set that lost a node need only one move if some set has the rest of it.
 		if d.shared(set) == 0 {
-			d.complete(set)
+			d.complete(set, nil)
 		}
 	}
 }
@@ -208,7 +191,7 @@ func (d *draft) mostNeighbours() int { return d.quota*(d.size-1) + extraNeighbou
 // ranges can come to it by a single copy, like an existing set but for one node.
 func (d *draft) addSet(id keyspace.NodeID) bool {
 	if slices.ContainsFunc(d.pool, func(other keyspace.NodeID) bool { return other != id && len(d.of[other]) < d.quota }) {
-		return d.complete(Copyset{id})
+		return d.complete(Copyset{id}, nil)
 	}
 	var best Copyset
 	var bestRank [3]uint64
@@ -228,18 +211,21 @@ func (d *draft) addSet(id keyspace.NodeID) bool {
 		}
 	}
 	if best == nil {
-		return d.complete(Copyset{id})
+		return d.complete(Copyset{id}, nil)
 	}
 	return d.insert(best)
 }
 
-// complete fills a set with the nodes that are in fewest, and adds it if it is new.
-func (d *draft) complete(set Copyset) bool {
+// complete fills a set with the nodes that are in fewest, and adds it if it is new. It will grant the wish, if any.
+func (d *draft) complete(set Copyset, w wish) bool {
 	for len(set) < d.size {
 		var best keyspace.NodeID
 		var bestRank [3]uint64
 		for _, id := range d.pool {
 			if best != 0 && uint64(len(d.of[id])) > bestRank[0] || !d.fits(set, id) {
+				continue
+			}
+			if w != nil && !d.mayGrant(with(set, id), w) {
 				continue
 			}
 			if len(set)+1 == d.size && d.shared(with(set, id)) > 0 {
@@ -288,7 +274,8 @@ func (d *draft) takePlace(id keyspace.NodeID) bool {
 // prune drops the sets that a shrinking cluster has left over.
 func (d *draft) prune() (changed bool) {
 	for _, set := range slices.Clone(d.sets) {
-		if !slices.ContainsFunc(*set, func(id keyspace.NodeID) bool { return len(d.of[id]) <= d.quota+2 }) {
+		isNeededBy := func(id keyspace.NodeID) bool { return len(d.of[id]) <= d.quota+2 || d.isWishedFor(*set, id) }
+		if !slices.ContainsFunc(*set, isNeededBy) {
 			d.remove(set)
 			changed = true
 		}
@@ -316,13 +303,16 @@ func (d *draft) remove(set *Copyset) {
 
 // fits reports whether a node may be added to a set.
 func (d *draft) fits(set Copyset, id keyspace.NodeID) bool {
-	sameZone := 0
+	sameZone, sameRegion := 0, 0
 	for _, other := range set {
 		if d.zone[other] == d.zone[id] {
 			sameZone++
 		}
+		if d.region[other] == d.region[id] {
+			sameRegion++
+		}
 	}
-	return d.zone[id] != 0 && sameZone < d.perZone && !slices.Contains(set, id)
+	return d.zone[id] != 0 && sameZone < d.perZone[id] && sameRegion < d.perRegion && !slices.Contains(set, id)
 }
 
 // shared counts the sets that have all these nodes.

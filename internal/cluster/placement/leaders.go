@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
@@ -10,8 +11,12 @@ import (
 // capacity. That sum is least when all lead in proportion to their capacities. Each transfer must lower it by more than
 // a friction, so while loads and capacities stand still, transfers come to an end.
 
-// transferFriction is the gap between two leaders, in means, that is left alone.
-var transferFriction = Weight{Count: 0.04, Rate: 0.06}
+var (
+	// transferFriction is the gap between two leaders, in means, that is left alone.
+	transferFriction = Weight{Count: 0.04, Rate: 0.06}
+	// homeMoveFriction replaces it where a leadership can stay at home only if its replica moves too.
+	homeMoveFriction = Weight{Count: 0.2, Rate: 0.2}
+)
 
 const (
 	// maxUphill is how much more, in means, a node may serve than the one that it takes a leadership from.
@@ -29,26 +34,65 @@ func (b *Balancer) sizes(from, to Load) (float64, float64) {
 	return from.Capacity / b.meanCapacity, to.Capacity / b.meanCapacity
 }
 
+func (b *Balancer) countWeight() float64 {
+	return max(leastUnit[Rate]/b.ledUnit[Rate], leastCountWeight)
+}
+
 // transferGain is how much better it would be for one node to lead a range than for another, which leads it now.
-func (b *Balancer) transferGain(w Weight, from, to Load) float64 {
+func (b *Balancer) transferGain(w Weight, from, to Load, friction Weight) float64 {
 	fromSize, toSize := b.sizes(from, to)
-	if w[Rate] > 0 && from.Led[Rate]/fromSize-to.Led[Rate]/toSize < -maxUphill*b.ledUnit[Rate] {
-		return 0
-	}
+	isUphill := w[Rate] > 0 && from.Led[Rate]/fromSize-to.Led[Rate]/toSize < -maxUphill*b.ledUnit[Rate]
 	gain := func(measure int, amount float64) float64 {
 		gapHalfWay := (from.Led[measure]-amount/2)/fromSize - (to.Led[measure]+amount/2)/toSize
-		return amount / b.ledUnit[measure] * (gapHalfWay/b.ledUnit[measure] - transferFriction[measure])
+		return amount / b.ledUnit[measure] * (gapHalfWay/b.ledUnit[measure] - friction[measure])
 	}
-	countWeight := max(leastUnit[Rate]/b.ledUnit[Rate], leastCountWeight)
 	// A rate is known only as well as some seconds of counting can tell. The transfer must do good
 	// whether it is higher or lower, or a range that is a node's whole load would go to and fro.
 	noise := math.Sqrt(w[Rate])
-	return countWeight*gain(Count, w[Count]) + min(gain(Rate, max(0, w[Rate]-noise)), gain(Rate, w[Rate]+noise))
+	sum := b.countWeight()*gain(Count, w[Count]) + min(gain(Rate, max(0, w[Rate]-noise)), gain(Rate, w[Rate]+noise))
+	if isUphill {
+		return min(sum, 0)
+	}
+	return sum
 }
 
 // WorthTransferring reports whether a range should go from its leader to a node, given their loads.
 func (b *Balancer) WorthTransferring(w Weight, from, to Load) bool {
-	return to.Strain != Pressed && b.transferGain(w, from, to) > 0
+	return to.Strain != Pressed && b.transferGain(w, from, to, transferFriction) > 0
+}
+
+// mayLead reports whether another member could take over r just now.
+func (v *View) mayLead(r *Range, m keyspace.Member) bool {
+	return m.Node != v.Self && m.Stays() && v.accepts(m.Node) && !v.Nodes[m.Node].Declining && v.works(r, m.Node)
+}
+
+// Heir returns the voter that had best lead r if this node does not, among those that suit, and counts r as led by it. It
+// is the one nearest to r's home, and then the one that would lead least for its capacity. It is zero if there is none.
+func (b *Balancer) Heir(r *Range, suits func(keyspace.NodeID) bool) (best keyspace.NodeID) {
+	var bestRank [2]float64
+	for _, m := range r.Members {
+		if !b.mayLead(r, m) || !suits(m.Node) {
+			continue
+		}
+		n := b.Nodes[m.Node]
+		_, size := b.sizes(b.Nodes[b.Self].Load, n.Load)
+		led := n.Led.Plus(1, r.Weight)
+		burden := (led[Rate]/b.ledUnit[Rate] + b.countWeight()*led[Count]/b.ledUnit[Count]) / size
+		rank := [2]float64{float64(b.Fleet.HomeRank(r.Descriptor, m.Node)), burden}
+		if best == 0 || slices.Compare(rank[:], bestRank[:]) < 0 {
+			best, bestRank = m.Node, rank
+		}
+	}
+	b.shiftLeader(r, best)
+	return best
+}
+
+// Homeward is Heir, among the nodes that are nearer to r's home than this one, have room, and are steady.
+func (b *Balancer) Homeward(r *Range, isSteady func(keyspace.NodeID) bool) keyspace.NodeID {
+	if !b.hasHomes() {
+		return 0
+	}
+	return b.Heir(r, func(id keyspace.NodeID) bool { return b.isNearerHome(r, id) && !b.pressed(id) && isSteady(id) })
 }
 
 // BetterLeader returns the voter that had best lead a Settled range for the sake of balance, and how much that would
@@ -56,10 +100,10 @@ func (b *Balancer) WorthTransferring(w Weight, from, to Load) bool {
 // share moves nothing.
 func (b *Balancer) BetterLeader(r *Range) (best keyspace.NodeID, bestGain float64) {
 	for _, m := range r.Members {
-		if m.Node == b.Self || !b.accepts(m.Node) || b.pressed(m.Node) || b.Nodes[m.Node].Declining || !b.works(r, m.Node) {
+		if !b.mayLead(r, m) || b.pressed(m.Node) || b.Fleet.HomeRank(r.Descriptor, m.Node) > b.Fleet.HomeRank(r.Descriptor, b.Self) {
 			continue
 		}
-		if g := b.transferGain(r.Weight, b.Nodes[b.Self].Load, b.Nodes[m.Node].Load); g > bestGain {
+		if g := b.transferGain(r.Weight, b.Nodes[b.Self].Load, b.Nodes[m.Node].Load, transferFriction); g > bestGain {
 			best, bestGain = m.Node, g
 		}
 	}

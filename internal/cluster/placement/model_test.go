@@ -160,7 +160,11 @@ func (m *model) tend(v *View, led []*modelRange) {
 	}
 	for _, r := range led {
 		if !v.Settled(&r.Range) {
-			m.move(r, v.Home(&r.Range))
+			m.move(r, v.Destination(&r.Range))
+			continue
+		}
+		if home := b.Homeward(&r.Range, func(keyspace.NodeID) bool { return true }); home != 0 {
+			m.lead(r, home)
 			continue
 		}
 		fruitless++
@@ -173,7 +177,7 @@ func (m *model) tend(v *View, led []*modelRange) {
 			}
 			fruitless = 0
 		} else if to := b.Move(&r.Range); to != nil {
-			if b.WorthMoving(r.Weight, r.parties(nil, to, m.held)) {
+			if b.WorthMoving(&r.Range, r.parties(nil, to, m.load)) {
 				m.move(r, to)
 			}
 			m.eager[v.Self], fruitless = 10, 0
@@ -181,13 +185,16 @@ func (m *model) tend(v *View, led []*modelRange) {
 	}
 }
 
-func (m *model) held(id keyspace.NodeID) Weight { return m.loads[id].Held }
+func (m *model) load(id keyspace.NodeID) Load { return m.loads[id] }
 
 func (m *model) move(r *modelRange, to Copyset) {
 	newcomers := Newcomers(&r.Range, to)
 	m.copies += len(newcomers)
 	if !slices.Contains(to, r.leader) {
-		m.lead(r, newcomers[len(newcomers)-1])
+		slices.Reverse(newcomers)
+		m.lead(r, slices.MinFunc(newcomers, func(a, b keyspace.NodeID) int {
+			return m.fleet.HomeRank(r.Descriptor, a) - m.fleet.HomeRank(r.Descriptor, b)
+		}))
 	}
 	for _, member := range r.Members {
 		m.loads[member.Node].Held = m.loads[member.Node].Held.Plus(-1, r.Weight)
@@ -195,7 +202,9 @@ func (m *model) move(r *modelRange, to Copyset) {
 	for _, id := range to {
 		m.loads[id].Held = m.loads[id].Held.Plus(1, r.Weight)
 	}
+	span := r.Span
 	r.Descriptor = on(r.ID, to)
+	r.Span = span
 }
 
 func (m *model) lead(r *modelRange, transferee keyspace.NodeID) {

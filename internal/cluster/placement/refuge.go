@@ -9,14 +9,14 @@ import (
 // Refuge returns a copyset on which a settled range could take writes, if full disks keep it from that where it is.
 // Otherwise it returns nil. Balancing would not find one, since that evens out what nodes hold, and not their room.
 func (v *View) Refuge(r *Range) (best Copyset) {
-	isFull := func(m keyspace.Member) bool { return v.Nodes[m.Node] != nil && v.Nodes[m.Node].Full }
-	if r.HasQuorum(func(m keyspace.Member) bool { return !isFull(m) }) {
+	if r.HasQuorum(func(m keyspace.Member) bool { return !v.isFull(m.Node) }) {
 		return nil
 	}
 	var bestRank [3]float64
+	demand := v.demandOf(r.Descriptor)
 	for _, set := range v.Sets {
 		rank, viable := v.nearness(r, set)
-		if viable && v.hasRoomFor(r, set) && (best == nil || slices.Compare(rank[:], bestRank[:]) > 0) {
+		if viable && demand.allows(set) && v.hasRoomFor(r, set) && (best == nil || slices.Compare(rank[:], bestRank[:]) > 0) {
 			best, bestRank = set, rank
 		}
 	}

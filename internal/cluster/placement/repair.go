@@ -6,20 +6,20 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
-// Home returns the copyset that a range which is not Settled should be on: the
-// one that it is nearest to. So a move that lost its leader is undone if the new
-// voters have yet to be named, and finished if they have been.
-// If no copyset can take the range, its home is its present voters, and more if those are very few.
-func (v *View) Home(r *Range) Copyset {
+// Destination returns the copyset that a range which is not Settled should be on: of those that its rules allow, the one
+// that it is nearest to. So a move that lost its leader is undone if the new voters have yet to be named, and finished if
+// they have been. If no copyset can take the range, it returns its present voters, and more if those are very few.
+func (v *View) Destination(r *Range) Copyset {
 	if r.IsJoint() {
 		return r.unbroken(r.StayingVoters())
 	}
 	var best Copyset
 	var bestRank [3]float64
+	demand := v.demandOf(r.Descriptor)
 	consider := func(sets []Copyset) {
 		for _, set := range sets {
 			rank, viable := v.nearness(r, set)
-			if viable && (best == nil || slices.Compare(rank[:], bestRank[:]) > 0) {
+			if viable && demand.allows(set) && (best == nil || slices.Compare(rank[:], bestRank[:]) > 0) {
 				best, bestRank = set, rank
 			}
 		}
@@ -27,10 +27,11 @@ func (v *View) Home(r *Range) Copyset {
 	for _, m := range r.Members {
 		consider(v.Of(m.Node))
 	}
-	if best == nil && len(v.Sets) > 0 {
+	if best == nil {
 		// Start at a place of the range's own, so that a node's ranges do not all go one way.
-		start := int(scramble(v.Self, int(r.ID)) % uint64(len(v.Sets)))
-		consider(v.Sets[start:min(start+neighbours, len(v.Sets))])
+		allowed := slices.DeleteFunc(slices.Clone(v.Sets), func(set Copyset) bool { return !demand.allows(set) })
+		start := int(scramble(v.Self, int(r.ID)) % uint64(max(len(allowed), 1)))
+		consider(allowed[start:min(start+neighbours, len(allowed))])
 	}
 	if best != nil {
 		return best
@@ -56,7 +57,7 @@ func (v *View) widen(r *Range, voters Copyset) Copyset {
 	return widest
 }
 
-// nearness ranks a copyset as a home for r: by the replicas already there, then
+// nearness ranks a copyset as a destination for r: by the replicas already there, then
 // by having the leader, which a finishing move has just chosen, then by lightness.
 func (v *View) nearness(r *Range, set Copyset) (rank [3]float64, viable bool) {
 	for _, id := range set {

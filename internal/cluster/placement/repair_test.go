@@ -37,7 +37,7 @@ func walk(t *testing.T, v *View, r *Range, to Copyset) string {
 			story, r.Lagging = append(story, "wait"), nil
 		case TransferLeader:
 			story, v.Self = append(story, fmt.Sprint("lead:", a.Node)), a.Node
-			to = v.Home(r)
+			to = v.Destination(r)
 		case Change:
 			before := len(v.working(r, r.StayingVoters()))
 			next, err := r.With(a.Change)
@@ -62,7 +62,7 @@ func TestStepsOfAMove(t *testing.T) {
 	sets := []Copyset{{1, 2, 3}, {1, 2, 4}, {2, 3, 4}, {4, 5, 6}}
 	for _, c := range []struct {
 		name                               string
-		voters, learners, down, broken, to ids // without to, the range goes Home
+		voters, learners, down, broken, to ids // without to, the range goes to its Destination
 		want                               string
 	}{
 		{name: "settled", voters: ids{1, 2, 3}, want: ""},
@@ -87,7 +87,7 @@ func TestStepsOfAMove(t *testing.T) {
 				r.Descriptor, _ = r.With(keyspace.Change{Step: keyspace.AddLearner, Node: id})
 			}
 			if c.to == nil {
-				c.to = v.Home(r)
+				c.to = v.Destination(r)
 			}
 			if got := walk(t, v, r, c.to); got != c.want {
 				t.Errorf("got %q, want %q", got, c.want)

@@ -32,6 +32,6 @@ func (d *draft) insertPart(nodes []keyspace.NodeID) (part Copyset) {
 			part = with(part, id)
 		}
 	}
-	d.complete(part)
+	d.complete(part, nil)
 	return part
 }

@@ -11,7 +11,7 @@ func TestChangingTheReplicasCopiesLittleAndKeepsEveryZoneDispensable(t *testing.
 			v, copies := &View{Layout: NewLayout(f)}, 0
 			for _, set := range f.Copysets {
 				r := &Range{Descriptor: on(2, set)}
-				copies += len(Newcomers(r, v.Home(r)))
+				copies += len(Newcomers(r, v.Destination(r)))
 			}
 			each := float64(copies) / float64(len(f.Copysets))
 			t.Logf("%d nodes, to %d replicas: %.2f copies a range, %d sets", len(f.Nodes), replicas, each, len(v.Sets))

@@ -15,7 +15,7 @@ const (
 	Change                     // propose the Change
 	TransferLeader             // give the leadership to Node, which finishes the move
 	Wait                       // Node is catching up
-	Stuck                      // Node is down
+	Stuck                      // Node is down, or is this one if the step would put what the range survives at risk
 )
 
 // Action is the next thing to do about a range. Other verbs than Change use only the Node.
@@ -34,6 +34,14 @@ func changeVoters(to Copyset) Action {
 // Next returns the next step of a range's move to a copyset. It needs no memory of the steps before. Newcomers all
 // catch up at once, as learners. They then take the place of the leavers in one change of voters.
 func (v *View) Next(r *Range, to Copyset) Action {
+	a := v.next(r, to)
+	if a.Verb == Change && a.Step == keyspace.EnterJoint && !v.mayVote(r, a.Voters) {
+		return Stuck.On(v.Self)
+	}
+	return a
+}
+
+func (v *View) next(r *Range, to Copyset) Action {
 	if r.IsJoint() {
 		return v.leaveJoint(r)
 	}
@@ -63,8 +71,14 @@ func (v *View) DropBroken(r *Range) Action {
 		}
 	}
 	others := r.unbroken(r.StayingVoters())
-	if len(others) < r.Voters() && r.HasQuorum(func(m keyspace.Member) bool { return v.works(r, m.Node) }) {
-		return changeVoters(others)
+	if len(others) == r.Voters() || !r.HasQuorum(func(m keyspace.Member) bool { return v.works(r, m.Node) }) {
+		return Action{}
+	}
+	// Without two of five, a pair would be the majority. Then one is replaced before the other leaves.
+	for _, voters := range []Copyset{others, without(r.StayingVoters(), r.Broken[0])} {
+		if v.mayVote(r, voters) {
+			return changeVoters(voters)
+		}
 	}
 	return Action{}
 }
@@ -74,13 +88,15 @@ func (v *View) catchUp(r *Range, to Copyset) (pending Action) {
 	var ready keyspace.NodeID
 	for _, id := range to {
 		switch m, member := r.On(id); {
-		case member && !m.Learner:
+		case member && !m.Learner && !r.isBroken(id):
 		case v.down(id):
 			return Stuck.On(id)
 		case !member:
 			return Action{Change, keyspace.Change{Step: keyspace.AddLearner, Node: id}}
 		case v.works(r, id):
-			ready = id
+			if v.mayVote(r, with(r.StayingVoters(), id)) {
+				ready = id
+			}
 		case pending.Verb == Arrived:
 			pending = Wait.On(id)
 		}
@@ -155,12 +171,14 @@ func (v *View) leaveJoint(r *Range) Action {
 	return Action{Change, keyspace.Change{Step: keyspace.LeaveJoint}}
 }
 
-// successor returns the newest of a joint descriptor's staying voters that can take the leadership, or zero.
-func (v *View) successor(r *Range, joint *keyspace.Descriptor) keyspace.NodeID {
+// successor returns a staying voter of a joint descriptor that can take the leadership, or zero.
+// It is the newest of those that are nearest to the range's home.
+func (v *View) successor(r *Range, joint *keyspace.Descriptor) (best keyspace.NodeID) {
 	for _, m := range slices.Backward(joint.Members) {
-		if m.Stays() && !v.refuses(m.Node) && v.works(r, m.Node) {
-			return m.Node
+		isBetter := best == 0 || v.Fleet.HomeRank(joint, m.Node) < v.Fleet.HomeRank(joint, best)
+		if isBetter && m.Stays() && !v.refuses(m.Node) && v.works(r, m.Node) {
+			best = m.Node
 		}
 	}
-	return 0
+	return best
 }

@@ -8,6 +8,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -37,16 +38,59 @@ type Layout struct {
 
 	valid  map[setKey]bool
 	byNode map[keyspace.NodeID][]Copyset
-	part   map[keyspace.NodeID]float64 // of all ranges, that a node holds when its zone is even
+	part   map[keyspace.NodeID]float64 // of all ranges, that a node holds when its zone or its region is even
+
+	regions        directory.Regions // nil unless they count
+	survivesRegion bool              // as every range must that is not kept in one region
+	wishes         map[string]wish   // by homesKey, for every list of homes in the rules
+	hasLocalSets   map[string]bool   // by region
+	isLocal        map[setKey]bool   // the sets that are only for ranges that are kept in one region
 }
 
-// NewLayout indexes a fleet.
+// NewLayout mends a fleet's copysets, and indexes them.
 func NewLayout(f *directory.Fleet) *Layout {
-	l := &Layout{Fleet: f}
-	l.index(Copysets(f))
+	l := &Layout{
+		Fleet: f, regions: f.Regions(), wishes: map[string]wish{}, hasLocalSets: map[string]bool{}, isLocal: map[setKey]bool{},
+	}
+	l.survivesRegion = l.regions.CanSurviveRegion(f.Replicas)
+	l.index(l.mendSets())
 	l.apportion()
 	return l
 }
+
+// mendSets returns the spread sets, and then each region's local ones.
+func (l *Layout) mendSets() []Copyset {
+	f, p := l.Fleet, poolsOf(l.Fleet, l.regions)
+	old := slices.Clone(f.Copysets)
+	var local []Copyset
+	for _, region := range slices.Sorted(maps.Keys(p.local)) {
+		l.hasLocalSets[region] = true
+		if !slices.ContainsFunc(p.spread, func(n directory.Node) bool { return n.Region != region }) {
+			p.spread = p.local[region] // all sets are in this region, so one kind does for all ranges
+			continue
+		}
+		isOwn := func(set Copyset) bool { return l.countIn(set, region) == len(set) }
+		own := slices.DeleteFunc(slices.Clone(old), func(set Copyset) bool { return !isOwn(set) })
+		local, old = append(local, newDraft(f, p.local[region]).mend(own, f.Replicas)...), slices.DeleteFunc(old, isOwn)
+	}
+	for _, set := range local {
+		l.isLocal[keyOf(set)] = true
+	}
+	spread := newDraft(f, p.spread)
+	for _, r := range f.Rules.Rules() {
+		if key := homesKey(r.Home); key != "" && l.wishes[key] == nil {
+			l.wishes[key] = spread.wishFor(r.Home)
+			spread.addWish(l.wishes[key])
+		}
+	}
+	return append(spread.mend(old, f.Replicas), local...)
+}
+
+// Regions returns the fleet's.
+func (l *Layout) Regions() directory.Regions { return l.regions }
+
+// hasHomes reports whether any rule gives one.
+func (l *Layout) hasHomes() bool { return len(l.wishes) > 0 }
 
 func (l *Layout) index(sets []Copyset) {
 	l.Sets, l.valid, l.byNode = sets, map[setKey]bool{}, map[keyspace.NodeID][]Copyset{}
@@ -58,19 +102,24 @@ func (l *Layout) index(sets []Copyset) {
 	}
 }
 
-// apportion gives each zone the part of the ranges that it has of the places in copysets.
+// apportion gives each zone the part of the ranges that it has of the places in copysets. Among several regions, a place
+// is open to any zone of its region.
 func (l *Layout) apportion() {
+	domainOf := func(n directory.Node) string { return n.Zone }
+	if len(l.regions) > 1 {
+		domainOf = directory.Node.RegionName
+	}
 	places, sizes := map[string]int{}, map[string]int{}
 	for _, n := range l.Fleet.Nodes {
 		if sets := len(l.byNode[n.ID]); sets > 0 {
-			places[n.Zone] += sets
-			sizes[n.Zone]++
+			places[domainOf(n)] += sets
+			sizes[domainOf(n)]++
 		}
 	}
 	l.part = map[keyspace.NodeID]float64{}
 	for _, n := range l.Fleet.Nodes {
 		if len(l.byNode[n.ID]) > 0 {
-			l.part[n.ID] = float64(places[n.Zone]) / float64(len(l.Sets)*sizes[n.Zone])
+			l.part[n.ID] = float64(places[domainOf(n)]) / float64(len(l.Sets)*sizes[domainOf(n)])
 		}
 	}
 }
@@ -82,9 +131,12 @@ func (l *Layout) Published() bool { return slices.EqualFunc(l.Sets, l.Fleet.Copy
 func (l *Layout) Of(node keyspace.NodeID) []Copyset { return l.byNode[node] }
 
 // Around returns the copysets whose nodes a node should keep in touch with: its
-// own or, if ranges have one replica and so nodes share none, a few others.
+// own and, if it may share none with the nodes that could take its ranges, a few others.
 func (l *Layout) Around(node keyspace.NodeID) []Copyset {
 	own := l.Of(node)
+	if l.hasHomes() && len(own) > 0 {
+		return slices.Concat(own, l.ofCompatriots(node))
+	}
 	if len(own) != 1 || len(own[0]) != 1 {
 		return own
 	}
@@ -93,6 +145,17 @@ func (l *Layout) Around(node keyspace.NodeID) []Copyset {
 		around = append(around, l.Sets[(at+step)%len(l.Sets)])
 	}
 	return around
+}
+
+// ofCompatriots returns a copyset for each of a few other nodes in a node's region. Only they can lead its ranges from home.
+func (l *Layout) ofCompatriots(node keyspace.NodeID) (sets []Copyset) {
+	const few = 3
+	others := slices.DeleteFunc(slices.Clone(l.regions[l.regionOf(node)]), func(n directory.Node) bool { return len(l.Of(n.ID)) == 0 })
+	at := slices.IndexFunc(others, func(n directory.Node) bool { return n.ID == node })
+	for step := 1; step < len(others) && len(sets) < few; step *= 2 {
+		sets = append(sets, l.Of(others[(at+step)%len(others)].ID)[0])
+	}
+	return sets
 }
 
 // Node is what one node has lately heard from another.
@@ -127,6 +190,8 @@ func (v *View) refuses(id keyspace.NodeID) bool {
 	return n != nil && (n.Down || n.Closed)
 }
 
+func (v *View) isFull(id keyspace.NodeID) bool { return v.Nodes[id] != nil && v.Nodes[id].Full }
+
 // pressed reports whether a node is known to have more to do than it can.
 func (v *View) pressed(id keyspace.NodeID) bool {
 	return v.Nodes[id] != nil && v.Nodes[id].Strain == Pressed
@@ -154,7 +219,7 @@ func (v *View) works(r *Range, id keyspace.NodeID) bool {
 	return !v.down(id) && !slices.Contains(r.Lagging, id) && !slices.Contains(r.Broken, id)
 }
 
-// Settled reports whether r's members are the voters of a copyset, and none is broken.
+// Settled reports whether r's members are the voters of a copyset that its rules allow, and none is broken.
 func (v *View) Settled(r *Range) bool {
 	if len(r.Broken) > 0 || len(r.Members) > maxReplicas {
 		return false
@@ -167,7 +232,7 @@ func (v *View) Settled(r *Range) bool {
 		k[i] = m.Node
 	}
 	slices.Sort(k[:len(r.Members)])
-	return v.valid[k]
+	return v.valid[k] && v.demandOf(r.Descriptor).allows(k[:len(r.Members)])
 }
 
 // Sound reports whether r is settled and all its members work.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
@@ -19,6 +20,9 @@ const (
 	// declineLasts is how long a node that has declined a leadership is offered none. Otherwise one that is catching up,
 	// and leads nothing, would draw every offer, and the others would never even out their loads.
 	declineLasts = time.Second
+	// homeSteadyTime is how long a node must have been well before leaderships go home to it. They do not pay from its
+	// budget, so this is what bounds the transfers to a region that comes and goes.
+	homeSteadyTime = 5 * time.Second
 )
 
 // leaders begins the transfers that a node makes by choice. The mover carries them out, and transferee.go has the taker's part.
@@ -35,6 +39,22 @@ func (l *leaders) transfersPerRound(ranges int) int {
 	return maxTransfers
 }
 
+// round begins the transfers that come before balance.
+func (l *leaders) round(led []*ledRange) {
+	l.spareDeclining()
+	isSteady := func(id keyspace.NodeID) bool { return l.nodePool.wellFor(id) >= homeSteadyTime }
+	left := l.transfersPerRound(len(led))
+	for _, w := range led {
+		if left == 0 || w.busy() || w.IsJoint() || l.now() < max(w.restUntil, w.summonedUntil) {
+			continue
+		}
+		if transferee := l.balancer.Homeward(&w.Range, isSteady); transferee != 0 {
+			l.mover.begin(newTransfer(w, l.cfg.Node, transferee, observe.TransferForHome))
+			left--
+		}
+	}
+}
+
 // balance transfers some of the candidates, among so many ranges that are led here. Those that gain most go first, so
 // that a gap is closed by few transfers.
 func (l *leaders) balance(candidates []*ledRange, ranges int) {
@@ -42,7 +62,6 @@ func (l *leaders) balance(candidates []*ledRange, ranges int) {
 		*ledRange
 		gain float64
 	}
-	l.spareDeclining()
 	var choices []choice
 	for i, fruitless := 0, 0; i < len(candidates) && fruitless < maxFruitless && len(choices) < maxTransfers; i++ {
 		fruitless++
@@ -53,7 +72,7 @@ func (l *leaders) balance(candidates []*ledRange, ranges int) {
 	slices.SortStableFunc(choices, func(a, b choice) int { return cmp.Compare(b.gain, a.gain) })
 	for left := l.transfersPerRound(ranges); left > 0 && len(choices) > 0; choices = choices[1:] {
 		if transferee := l.balancer.Transfer(&choices[0].Range); transferee != 0 {
-			l.mover.begin(newTransfer(choices[0].ledRange, l.cfg.Node, transferee))
+			l.mover.begin(newTransfer(choices[0].ledRange, l.cfg.Node, transferee, observe.TransferForBalance))
 			left--
 		}
 	}

@@ -81,7 +81,7 @@ func (s *Rebalancer) handle(from keyspace.NodeID, m message) {
 	case loadReport:
 		s.nodePool.hear(from, placement.Node{Closed: !m.yes, Load: m.load})
 	case offer:
-		s.send(from, s.receiver.answerOffer(m))
+		s.send(from, s.receiver.answerOffer(from, m))
 	case preparing:
 		s.mover.hearPreparing(from, m.rangeID)
 	case consent:

@@ -59,9 +59,10 @@ func newMove(w *ledRange, to placement.Copyset) *move {
 	return m
 }
 
-func newTransfer(w *ledRange, self, transferee keyspace.NodeID) *move {
+func newTransfer(w *ledRange, self, transferee keyspace.NodeID, cause observe.Event) *move {
 	return &move{
-		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee, optional: true, cause: observe.TransferForBalance,
+		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee,
+		cause: cause, optional: cause == observe.TransferForBalance,
 		parties: []party{{node: transferee, role: lead}, {node: self, role: yield}},
 	}
 }
@@ -83,7 +84,9 @@ func (m *move) party(id keyspace.NodeID) *party {
 
 // awaits reports whether m cannot begin without p's answer. A repair does not
 // wait for the nodes that it leaves, which are often the trouble.
-func (m *move) awaits(p party) bool { return !p.answered && (m.optional || p.role == take) }
+func (m *move) awaits(p party) bool {
+	return !p.answered && (m.optional || p.role == take || p.role == lead)
+}
 
 // worthwhile checks an optional move against the loads that its parties have just given.
 func (m *move) worthwhile(b *placement.Balancer) bool {
@@ -93,9 +96,9 @@ func (m *move) worthwhile(b *placement.Balancer) bool {
 	}
 	var parties []placement.Party
 	for _, p := range m.parties {
-		parties = append(parties, placement.Party{Node: p.node, Takes: p.role == take, Held: p.load.Held})
+		parties = append(parties, placement.Party{Node: p.node, Takes: p.role == take, Load: p.load})
 	}
-	return b.WorthMoving(m.weight, parties)
+	return b.WorthMoving(&placement.Range{Descriptor: m.ledRange.Descriptor, Weight: m.weight}, parties)
 }
 
 func (v *mover) offer(m *move) {

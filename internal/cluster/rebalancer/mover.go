@@ -54,18 +54,18 @@ func (v *mover) repair(led []*ledRange) {
 		if w.busy() || now < w.restUntil || v.inheriting[w.ID] {
 			continue
 		}
-		home := v.homeFor(w)
-		if home == nil {
+		to := v.destinationOf(w)
+		if to == nil {
 			continue
 		}
-		switch next := v.view.Next(&w.Range, home); {
+		switch next := v.view.Next(&w.Range, to); {
 		case next.Verb == placement.Arrived, next.Verb == placement.Stuck:
 			continue
 		case w.lost && v.view.DropBroken(&w.Range).Verb == placement.Change:
 			// A lost member leaves without waiting for its turn to be copied. Until then, no member that reboots can complete its recovery.
-			home = v.view.Unbroken(&w.Range)
+			to = v.view.Unbroken(&w.Range)
 		}
-		m, rank := newMove(w, home), 2
+		m, rank := newMove(w, to), 2
 		m.endangered = v.view.Endangered(&w.Range)
 		if m.copies == 0 {
 			rank = 0
@@ -74,18 +74,18 @@ func (v *mover) repair(led []*ledRange) {
 		}
 		if len(ranked[rank]) < maxPlans {
 			ranked[rank] = append(ranked[rank], m)
-			v.view.Shift(&w.Range, home)
+			v.view.Shift(&w.Range, to)
 		}
 	}
 	v.plans = slices.Concat(ranked[:]...)
 }
 
-// homeFor returns the copyset to which a range must move, or nil if it may stay.
-func (v *mover) homeFor(w *ledRange) placement.Copyset {
+// destinationOf returns the copyset to which a range must move, or nil if it may stay.
+func (v *mover) destinationOf(w *ledRange) placement.Copyset {
 	if v.view.Settled(&w.Range) {
 		return v.view.Refuge(&w.Range)
 	}
-	return v.view.Home(&w.Range)
+	return v.view.Destination(&w.Range)
 }
 
 // scatter finds leaders for the new pieces of hot ranges, the busiest first, or failing that other copysets.
@@ -98,7 +98,7 @@ func (v *mover) scatter(led []*ledRange) {
 	slices.SortStableFunc(pieces, func(a, b *ledRange) int { return cmp.Compare(b.meter.smooth, a.meter.smooth) })
 	for _, w := range pieces {
 		if transferee := v.balancer.Transfer(&w.Range); transferee != 0 {
-			v.begin(newTransfer(w, v.cfg.Node, transferee))
+			v.begin(newTransfer(w, v.cfg.Node, transferee, observe.TransferForBalance))
 		} else if v.view.Sound(&w.Range) {
 			v.planMove(w)
 		}
@@ -316,7 +316,7 @@ func (v *mover) finish(m *move) {
 	v.cfg.Logger.Debug("moved a range", "range", m.ledRange.Descriptor, "to", m.to, "transferee", m.transferee, "took", v.now()-m.began)
 }
 
-// abandon leaves a range as it is. If that is half-way, a later round finds its nearest home.
+// abandon leaves a range as it is. If that is half-way, a later round finds its nearest copyset.
 func (v *mover) abandon(m *move) {
 	m.ledRange.move, v.sending = nil, v.sending-m.cost()
 	m.ledRange.restUntil = v.now() + restTime

@@ -216,6 +216,7 @@ func (s *Rebalancer) round() {
 	s.balancer = placement.NewBalancer(s.view)
 	s.splitter.round(led)
 	s.merger.round(led)
+	s.leaders.round(led)
 	if !s.cfg.Still && !s.cfg.Host.Stats().Leaving {
 		s.mover.scatter(led)
 		if s.now() >= s.nodePool.calmAt && !s.nodePool.lull {

@@ -137,7 +137,7 @@ func (r *receiver) open() bool {
 }
 
 // consider answers an offer, which replaces any earlier one about its range.
-func (r *receiver) consider(o message) message {
+func (r *receiver) consider(from keyspace.NodeID, o message) message {
 	r.forget(o.rangeID)
 	answer := message{kind: consent, rangeID: o.rangeID, role: o.role, store: r.cfg.Store}
 	answer.load = r.current.Totals()
@@ -149,7 +149,7 @@ func (r *receiver) consider(o message) message {
 	if o.role == lead && (!r.open() || h.Hampered() || h.ApplyBacklogBytes > behindBytes) {
 		return answer
 	}
-	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime, isPaid: o.role == lead && !o.yes}
+	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime, isPaid: o.role == lead && r.isForBalance(from, o)}
 	if p.isPaid && !r.budget.Take(r.now(), r.current.Held[placement.Count]) {
 		return answer
 	}

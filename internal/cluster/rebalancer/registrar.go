@@ -78,10 +78,29 @@ func (r *registrar) checkAbsence(id keyspace.NodeID) {
 	switch {
 	case now-s.renewed > absenceCheckTime:
 		delete(r.suspects, id)
-	case !n.Live && now-max(s.since, n.Since) > absenceCheckTime:
+	case !n.Live && !r.isRegionLost(id) && now-max(s.since, n.Since) > absenceCheckTime:
 		delete(r.suspects, id)
 		r.cfg.Logger.Warn("a node has been away too long; its replicas will be rebuilt elsewhere", "absent", id)
 		// If this fails, the neighbours' reports go on.
 		r.cfg.Directory.UpdateNode(id, func(n *directory.Node) { n.Gone = true }, func(error) {})
 	}
+}
+
+// isRegionLost reports whether an absent node's whole region is away, among several regions. Its replicas are then not
+// rebuilt: that would copy a large part of all data between regions, just when the others carry its leaderships too.
+//
+// A region that returns has ReplaceAfter for the rest of its nodes to come back, from when the first one does.
+func (r *registrar) isRegionLost(absent keyspace.NodeID) bool {
+	entry, _ := r.view.Fleet.Node(absent)
+	regions := r.view.Regions()
+	if self, _ := r.view.Fleet.Node(r.cfg.Node); len(regions) < 2 || entry.Region == "" || self.Region == entry.Region {
+		return false
+	}
+	for _, other := range regions[entry.Region] {
+		r.cfg.Liveness.Watch(other.ID)
+		if n := r.cfg.Liveness.Get(other.ID); n.Live && n.Boot != 0 && r.now()-n.Since > r.cfg.ReplaceAfter {
+			return false
+		}
+	}
+	return true
 }

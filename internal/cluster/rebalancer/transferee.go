@@ -20,9 +20,9 @@ const (
 )
 
 // answerOffer is consider, with those further conditions. The pieces of a hot range cannot wait for them.
-func (r *receiver) answerOffer(o message) message {
+func (r *receiver) answerOffer(from keyspace.NodeID, o message) message {
 	if o.role != lead || o.yes || o.weight[placement.Rate] < servedRate {
-		return r.consider(o)
+		return r.consider(from, o)
 	}
 	answer := message{kind: consent, rangeID: o.rangeID, role: lead}
 	switch p, isRepeat := r.promises[o.rangeID]; {
@@ -34,12 +34,22 @@ func (r *receiver) answerOffer(o message) message {
 		answer.load = r.current.Totals()
 		answer.load.Led = answer.load.Led.Plus(-1, p.weight.Leading())
 	default:
-		answer = r.consider(o)
+		answer = r.consider(from, o)
 	}
 	if answer.yes && !r.cfg.Host.PrepareToLead(o.rangeID) {
 		answer.kind = preparing
 	}
 	return answer
+}
+
+// isForBalance reports whether a leadership is offered only for the sake of balance, and so must be paid for.
+func (r *receiver) isForBalance(from keyspace.NodeID, o message) bool {
+	if isScattered := o.yes; isScattered || r.cfg.Liveness.Get(from).Leaving {
+		return false
+	}
+	status, isHeld := r.cfg.Host.Replica(o.rangeID)
+	fleet := r.cfg.Directory.Fleet()
+	return !isHeld || fleet.HomeRank(status.Range, r.cfg.Node) >= fleet.HomeRank(status.Range, from)
 }
 
 // hearPreparing gives a transferee more time.

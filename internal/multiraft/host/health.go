@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -40,6 +41,9 @@ func (h *Host) Health() health.State {
 
 // Health implements replica.Host.
 func (g *group) Health() health.State { return g.host.Health() }
+
+// HomeRank implements replica.Host.
+func (g *group) HomeRank(node keyspace.NodeID) int { return g.host.cfg.HomeRank(g.desc.Load(), node) }
 
 // LastSync implements replica.Host.
 func (g *group) LastSync() time.Duration { return g.host.cfg.Store.Log.LastWrite() }

@@ -51,6 +51,8 @@ type Config struct {
 	HistoryWindow func() time.Duration
 	// WallMillis reads the wall clock, only to label those changes. It must be cheap.
 	WallMillis func() int64
+	// HomeRank is as in directory.Fleet. It must not block.
+	HomeRank func(*keyspace.Descriptor, keyspace.NodeID) int
 	// Slow says why the node has given up leading for being slow, if it has. It must not block.
 	Slow func() health.Slowness
 	// HasDeadLink reports whether some neighbour answers only through another. It must not block.

@@ -160,19 +160,26 @@ func (e *election) leaderChanging(leader keyspace.ReplicaID) {
 	}
 }
 
-// rankDelay ranks the voters in reach differently for each range, which spreads a dead node's leaderships.
+// rankDelay gives each voter in reach a turn, those nearest to the range's home first. So a home puts a candidacy off by
+// a few turns at most. Among equals the order differs for each range, which spreads a dead node's leaderships.
 func (e *election) rankDelay() time.Duration {
 	r := e.r
-	var live, rank uint64
+	own := r.host.HomeRank(r.nodeOf(r.self))
+	var nearer, equals, place uint64
 	for _, m := range r.desc.Members {
-		if m.Replica == r.self {
-			rank = live
-			live++
-		} else if !m.Learner && m.Replica != r.leader && r.host.Neighbour(m.Node).Fit() {
-			live++
+		switch {
+		case m.Replica == r.self:
+			place = equals
+			equals++
+		case m.Learner || m.Replica == r.leader || !r.host.Neighbour(m.Node).Fit():
+		case r.host.HomeRank(m.Node) < own:
+			nearer++
+		case r.host.HomeRank(m.Node) == own:
+			equals++
 		}
 	}
-	return time.Duration((rank+uint64(r.desc.ID))%max(live, 1)) * turnGap.At(r.farthest())
+	turn := nearer + (place+uint64(r.desc.ID))%max(equals, 1)
+	return time.Duration(turn) * turnGap.At(r.farthest())
 }
 
 // observe sees a message before raft does, and reports whether raft should.

@@ -327,3 +327,5 @@ func (n *node) Format() formats.Version { return formats.Latest }
 func (n *node) HistoryWindow() time.Duration { return 0 }
 func (n *node) Reroute([]*command.Call)      {}
 func (n *node) StepBy(time.Duration)         {}
+
+func (n *node) HomeRank(keyspace.NodeID) int { return 0 }

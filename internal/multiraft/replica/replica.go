@@ -34,6 +34,8 @@ type Host interface {
 	Published() *keyspace.Descriptor
 	// Replicated reports whether the cluster's ranges are meant to have more than one replica.
 	Replicated() bool
+	// HomeRank is lower for the nodes from which the range's rule had rather have it led. It is only a preference.
+	HomeRank(keyspace.NodeID) int
 	// Health is this node's.
 	Health() health.State
 	// LastSync is how long the last write of this node's log took, with its sync.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 )
@@ -72,25 +73,45 @@ func (l *leadership) beginTransfer(f *follower) {
 	}
 }
 
-// seekTransferee picks a follower that had better lead, if this node is unfit, uninformed, short of disk space, at one end of a dead link, or slow.
-// The order differs from range to range. Those reasons count in that order, and no node transfers to its like,
-// so leaderships cannot go round.
+// seekTransferee passes the leadership on if this node is ailing, to the healthier follower that is nearest to the range's
+// home. Among equals, the order differs from range to range.
 func (l *leadership) seekTransferee() {
 	r, own := l.r, l.r.host.Health()
 	if !own.Ailing() || own.Leaving && !own.Stalled && l.awaitsTurnToLeave() {
 		return
 	}
+	var best *follower
 	for i := range l.followers {
 		f := &l.followers[(i+int(r.desc.ID%8))%len(l.followers)]
-		n := r.host.Neighbour(f.Node)
-		better := own.Unfit() || (own.Uninformed || !n.Uninformed) && l.compareDisk(f) > 0 ||
-			!n.Uninformed && (own.Uninformed || own.DeadLink && !n.DeadLink) || own.Slow != "" && !n.Hampered()
-		if better && l.eligible(f) {
-			l.beginTransfer(f)
-			r.event(observe.TransferForAilment)
-			return
+		if l.isHealthier(f, own) && l.eligible(f) && (best == nil || r.host.HomeRank(f.Node) < r.host.HomeRank(best.Node)) {
+			best = f
 		}
 	}
+	if best == nil {
+		return
+	}
+	if l.beginTransfer(best); l.transferring() && own.Leaving {
+		r.event(observe.TransferForStop)
+	} else if l.transferring() {
+		r.event(observe.TransferForAilment)
+	}
+}
+
+// isHealthier reports whether a follower's node is free of what ails this one. The ailments count in this order: unfit,
+// uninformed, short of disk space, at a dead link, slow. No node transfers to its like, so leaderships cannot go round.
+func (l *leadership) isHealthier(f *follower, own health.State) bool {
+	n := l.r.host.Neighbour(f.Node)
+	switch {
+	case own.Unfit():
+		return true
+	case own.Uninformed != n.Uninformed:
+		return own.Uninformed
+	case l.compareDisk(f) > 0:
+		return true
+	case n.Uninformed:
+		return false
+	}
+	return own.DeadLink && !n.DeadLink || own.Slow != "" && !n.Hampered()
 }
 
 // awaitsTurnToLeave reports whether a leader whose node is stopping should lead a little longer. An idle one never does.

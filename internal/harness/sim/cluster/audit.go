@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/multiraft/host"
@@ -21,6 +22,7 @@ type audit struct {
 	entryTerms  map[numbered]uint64               // by index, of committed entries
 	leaders     map[numbered]winner               // by term
 	newest      map[keyspace.RangeID]*keyspace.Descriptor
+	rules       map[int64]keyrules.Set // by version
 	due         map[*Machine]bool
 	forgiven    []*Machine // were down at Forgive, and may have replicas of the past that was lost
 }
@@ -46,7 +48,7 @@ func (a *audit) start(c *Cluster) {
 	*a = audit{
 		c: c, descriptors: map[numbered]*keyspace.Descriptor{},
 		entryTerms: map[numbered]uint64{}, leaders: map[numbered]winner{},
-		newest: map[keyspace.RangeID]*keyspace.Descriptor{}, due: map[*Machine]bool{},
+		newest: map[keyspace.RangeID]*keyspace.Descriptor{}, due: map[*Machine]bool{}, rules: map[int64]keyrules.Set{},
 	}
 	var round func()
 	round = func() {
@@ -114,6 +116,7 @@ func (a *audit) machine(m *Machine) {
 		return
 	}
 	a.auditFormats(m)
+	a.noteRules(m)
 	for _, s := range m.Replicas() {
 		if s.Truncated > s.Durable || s.Durable > s.Applied || s.Applied > s.Committed || s.Committed > s.Last {
 			a.c.Failf("log marks out of order: %s", describe(m, s))
@@ -159,6 +162,7 @@ func (a *audit) descriptor(m *Machine, d *keyspace.Descriptor) {
 			a.c.Failf("%v has %v, which cannot share a history with all that was seen before", m, d)
 		}
 	}
+	a.checkSurvival(m, d)
 	a.noteIfNewest(d)
 	a.checkMerges(m)
 }

@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/keyrules"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// This file audits what ranges survive, by the machines' true regions and zones, and without package placement.
+
+// noteRules remembers each version of the rules that a machine has had. A leader may go by any of them.
+func (a *audit) noteRules(m *Machine) {
+	if m.Member() == nil {
+		return
+	}
+	if fleet := m.Member().Directory.Fleet(); fleet.RulesVersion != 0 {
+		a.rules[fleet.RulesVersion] = fleet.Rules
+	}
+}
+
+// checkSurvival is told of each new descriptor. If its range's last one survived what the range had to, so must this.
+func (a *audit) checkSurvival(m *Machine, d *keyspace.Descriptor) {
+	before := a.newest[d.ID]
+	if before == nil || before.Epoch > d.Epoch || keyspace.GenerationOf(before.Epoch) != keyspace.GenerationOf(d.Epoch) {
+		return // larch recover keeps whatever replicas there are
+	}
+	if a.placesByRegion(m) && a.isSafe(before) && !a.isSafe(d) {
+		a.c.Failf("%v has %v, which the loss of one region or zone would stop; before that it was %v", m, d, before)
+	}
+}
+
+// placesByRegion reports whether a machine knows every node's region, and there are enough to survive one.
+func (a *audit) placesByRegion(m *Machine) bool {
+	return m.Member() != nil && m.Member().Directory.Fleet().Regions().CanSurviveRegion(a.c.Replicas())
+}
+
+// isSafe reports whether d survives a region or, if any version of the rules has asked for that instead, a zone.
+func (a *audit) isSafe(d *keyspace.Descriptor) bool {
+	if a.c.Survives(d, keyrules.Placement{}) {
+		return true
+	}
+	for _, rules := range a.rules {
+		if !d.IsDirectory() && a.c.Survives(d, rules.Of(d.Span)) {
+			return true
+		}
+	}
+	return false
+}
+
+// Survives reports whether the voters that d is to have would keep a majority through the loss of any one region. With
+// --survive zone, it reports whether they are all at home, and would keep one through the loss of any zone there.
+func (c *Cluster) Survives(d *keyspace.Descriptor, p keyrules.Placement) bool {
+	voters, domainOf := d.StayingVoters(), (*Machine).Region
+	if p.Survive == keyrules.SurviveZone {
+		isAway := func(id keyspace.NodeID) bool { return len(p.Home) == 0 || c.Machine(id).region != p.Home[0] }
+		if slices.ContainsFunc(voters, isAway) {
+			return false
+		}
+		domainOf = func(m *Machine) string { return m.zone }
+	}
+	counts := map[string]int{}
+	for _, id := range voters {
+		domain := domainOf(c.Machine(id))
+		if counts[domain]++; counts[domain] > len(voters)/2 {
+			return false
+		}
+	}
+	return true
+}
