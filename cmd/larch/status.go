@@ -34,7 +34,7 @@ type statusCmd struct {
 	troublesFlags
 	// Wait makes status the gate between two restarts: set it in any roll. It is off so that status answers
 	// at once in an outage. There is no gain to measure. See journal/bugs/ready-while-cut-off.md.
-	Wait time.Duration `help:"Wait up to this long for every node to be live and no range troubled, and fail otherwise." placeholder:"DURATION"`
+	Wait time.Duration `help:"Wait up to this long for every node to be live, no range troubled and the rules followed, and fail otherwise." placeholder:"DURATION"`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
@@ -56,9 +56,16 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		printNodes(s.Nodes)
 		fmt.Fprintf(stdout, "\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
 			s.Live(), plural(len(s.Nodes), "node"), plural(s.Ranges, "range"), s.Unavailable, s.UnderReplicated)
+		printHistory(s.History)
 		if s.Resizing > 0 {
 			fmt.Fprintf(stdout, "Each range is to have %s: done for %d, with %d to go.\n",
 				plural(s.Replicas, "replica"), s.Ranges-s.Resizing, s.Resizing)
+		}
+		if s.Rearranging > 0 {
+			fmt.Fprintf(stdout, "The rules are not yet followed by %s.\n", plural(s.Rearranging, "range"))
+		}
+		if s.RuleObstacle != "" {
+			fmt.Fprintf(stdout, "  %s\n", s.RuleObstacle)
 		}
 		for _, problem := range s.Problems {
 			fmt.Fprintf(stdout, "PROBLEM: %s\n", problem)
@@ -71,6 +78,17 @@ func (c *statusCmd) Run(ctx context.Context) error {
 			slices.DeleteFunc(s.Troubled, func(t adminclient.Trouble) bool { return t.Unavailable }))
 		printTroubles(worstFirst, c.limit())
 	})
+}
+
+func printHistory(h *adminclient.History) {
+	switch {
+	case h == nil:
+	case h.Window == 0:
+		fmt.Fprintln(stdout, "The history is off.")
+	default:
+		fmt.Fprintf(stdout, "The history reaches back %v of its window of %v, and takes up to %s on a node.\n",
+			h.Kept, h.Window, byteSize(h.MostBytes))
+	}
 }
 
 func printNodes(nodes []adminclient.NodeStatus) {

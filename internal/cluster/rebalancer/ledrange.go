@@ -21,7 +21,10 @@ type ledRange struct {
 	lost      bool // a member's disk or replica is known to be gone
 	meter     meter
 	trial     *trial
+	effort    effortMeter
+	applied   uint64
 	mergeState
+	ruleState
 
 	seen         time.Duration // the round in which it was last led
 	changed      time.Duration // when it was first led, or its descriptor last changed
@@ -32,6 +35,7 @@ type ledRange struct {
 	move        *move   // under way
 	splitting   bool    // being measured or split
 	splitBytes  float64 // what counts toward the split size
+	diskBytes   float64 // what a copy of it counts against the budgets of moves
 	indivisible float64 // a size at which it was found to have no middle
 }
 
@@ -53,6 +57,7 @@ func (s *Rebalancer) trackLed(replicas []host.Status) (led []*ledRange) {
 		w.seen = now
 		s.splitter.adopt(w)
 		w.meter.read(status.Reads+status.Writes, now)
+		w.effort.read(status, now)
 		w.Weight[placement.Rate] = w.meter.smooth
 		led = append(led, w)
 	}
@@ -90,10 +95,11 @@ func (s *Rebalancer) refresh(w *ledRange, status *host.Status) {
 	} else if hasSplit := !status.Range.Covers(w.Span); hasSplit {
 		w.disturb(s.now())
 		w.meter.halve()
+		w.effort = effortMeter{}
 	}
-	w.Descriptor, w.estimated = status.Range, status.Estimated
+	w.Descriptor, w.estimated, w.applied = status.Range, status.Estimated, status.Applied
 	w.Weight[placement.Count], w.Weight[placement.Bytes] = 1, float64(max(status.Bytes, 0))
-	w.splitBytes = float64(max(status.SplitBytes, 0))
+	w.splitBytes, w.diskBytes = float64(max(status.SplitBytes, 0)), float64(max(status.DiskBytes, 0))
 	w.Lagging, w.Broken, w.lost = w.Lagging[:0], w.Broken[:0], false
 	for _, m := range w.Members {
 		f := follower(status, m.Node)

@@ -15,9 +15,9 @@ import (
 const (
 	// copyOverheadBytes is what sending a replica is taken to cost besides its size.
 	copyOverheadBytes = 8 << 20
-	// receiveBudgetBytes bounds the replicas on their way to a node: two of the
-	// usual size, or some dozens of small ones. Ranges in danger get four times that,
-	// since each keeps its share until a flush and a promotion have followed its copying.
+	// receiveBudgetBytes bounds the replicas on their way to a node, by their sizes on disk: one whole store, or about
+	// ten of the usual size. Ranges in danger have four times that to themselves, since each keeps its share until a
+	// flush and a promotion have followed its copying.
 	receiveBudgetBytes = 256 << 20
 
 	// A promise lapses if its replica has not come in this time, and at this rate.
@@ -47,7 +47,10 @@ type promise struct {
 	role   role
 	weight placement.Weight
 	until  time.Duration
-	isPaid bool // for, from the budget of leaderships
+	// These are of a replica that is to be taken.
+	diskBytes  float64
+	endangered bool
+	isPaid     bool // for, from the budget of leaderships
 }
 
 func (r *receiver) weigh(replicas []host.Status, led []*ledRange) {
@@ -143,7 +146,7 @@ func (r *receiver) consider(from keyspace.NodeID, o message) message {
 	answer.load = r.current.Totals()
 	bytes := o.weight[placement.Bytes]
 	h := r.cfg.Host.Stats()
-	if o.role == take && (!r.open() || !r.fitsBudget(bytes, o.yes)) {
+	if o.role == take && (!r.open() || !r.fitsBudget(o.diskBytes(), o.yes)) {
 		return answer
 	}
 	if o.role == lead && (!r.open() || h.Hampered() || h.ApplyBacklogBytes > behindBytes) {
@@ -157,6 +160,7 @@ func (r *receiver) consider(from keyspace.NodeID, o message) message {
 		p.until += promiseTime + seconds(bytes/promiseBytesPerSec)
 	}
 	if o.role == take {
+		p.diskBytes, p.endangered = o.diskBytes(), o.yes
 		r.arriving = append(r.arriving, o.rangeID)
 	}
 	if o.role == lead && o.yes {
@@ -177,10 +181,13 @@ func (r *receiver) fitsBudget(bytes float64, endangered bool) bool {
 	if endangered {
 		budget *= 4
 	}
+	arriving := 0.0
 	for _, id := range r.arriving {
-		budget -= r.promises[id].weight[placement.Bytes] + copyOverheadBytes
+		if p := r.promises[id]; p.endangered || !endangered {
+			arriving += p.diskBytes + copyOverheadBytes
+		}
 	}
-	return len(r.arriving) == 0 || bytes+copyOverheadBytes <= budget
+	return arriving == 0 || arriving+bytes+copyOverheadBytes <= budget
 }
 
 func (r *receiver) forget(id keyspace.RangeID) {
@@ -188,7 +195,7 @@ func (r *receiver) forget(id keyspace.RangeID) {
 		r.count(p, -1)
 		delete(r.promises, id)
 		if p.isPaid {
-			r.budget.Refund()
+			r.budget.Refund(r.current.Held[placement.Count])
 		}
 	}
 }

@@ -10,10 +10,10 @@ var _ = register([]bug{
 		{"storage/statedb/excerpt.go", "} else if hidden {", "} else if hidden && false {"},
 	}},
 	{name: "skipped-run-uncovers-ended-hold", unit: "storage/statedb", edits: []edit{
-		{"storage/sortedrun/finder.go", "isOldest := s.level == len(s.Stack.levels)", "isOldest := true"},
+		{"storage/sortedrun/finder.go", "isOldest := s.level == len(s.Stack.levels)-1", "isOldest := true"},
 	}},
 	{name: "filters-crowd-out-indexes", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/load.go", "r.trees[IDs].markArchive()", "_ = r"},
+		{"storage/statedb/load.go", "r.trees[IDs].markArchive(s.longMergeBytes())", "_ = r"},
 	}},
 	{name: "old-entry-gets-new-answers", unit: "statemachine/format8", edits: []edit{
 		{"statemachine/format8/stock.go", "result := oldRules(c, row,", "result := rules.WriteStock(c, row,"},

@@ -140,7 +140,8 @@ func (m *Member) warnOfRegion(cfg Config) {
 func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (err error) {
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
-		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, Slow: m.Governor.Slow, HasDeadLink: m.hasDeadLink, Uninformed: m.Directory.Uninformed,
+		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime,
+		Slow: m.Governor.Slow, HasDeadLink: m.hasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Compatriots: m.compatriots,
 		HomeRank:    func(d *keyspace.Descriptor, id keyspace.NodeID) int { return m.Directory.Fleet().HomeRank(d, id) },

@@ -5,7 +5,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -19,6 +18,7 @@ type Lookahead struct {
 	lastRow []byte // the key of the last that was added for the present machine
 
 	stockWrites []stockWrite  // until the Run
+	endings     []ending      // until the end of a Scout
 	record      carts.Scanner // scratch
 
 	scratch   scratch
@@ -41,7 +41,7 @@ func (a *Lookahead) Add(m *Machine, call *command.Call) {
 		m.trees.PrefetchPut(statedb.Carts, a.name)
 		a.name = a.name[:0]
 	}
-	a.add(m.trees, m.meta.LastToken, call)
+	a.add(m.shared, call)
 	a.noteStockWrite(m, call)
 }
 
@@ -54,14 +54,17 @@ func (a *Lookahead) lendScratch(m *Machine) {
 // while the machine applies earlier entries. The machine's worker must then call Adopt.
 func (a *Lookahead) Scout(s *Shared, entries iter.Seq[[]*command.Call]) {
 	a.scouted, a.scoutedAs, a.lastRow = s, s.current.Load(), a.lastRow[:0]
-	trees, lastToken := s.trees, ticks.Tick(s.lastToken.Load())
 	for calls := range entries {
 		for i, call := range calls {
 			prefetchLaterCalls(calls[i:])
-			a.add(trees, lastToken, call)
+			if endsCart(call.Commands[0].Op) {
+				a.endings = append(a.endings, ending{call.Key, a.trees.Added()}) // add begins with the cart's record
+			}
+			a.add(s, call)
 		}
 	}
 	a.trees.Scout()
+	a.scoutLines(s)
 }
 
 // Adopt has a machine use what Scout has found, and reports whether it can. It cannot if it has replaced the machine
@@ -75,8 +78,8 @@ func (a *Lookahead) Adopt(m *Machine) bool {
 	return true
 }
 
-func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *command.Call) {
-	key := call.Key
+func (a *Lookahead) add(s *Shared, call *command.Call) {
+	trees, key := s.trees, call.Key
 	switch first := &call.Commands[0]; {
 	case OfOneRow(call), first.Op == command.StockSettle:
 		if key == string(a.lastRow) { // as it is for most writes to a hot key
@@ -85,17 +88,15 @@ func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *comman
 		a.lastRow = append(a.lastRow[:0], key...)
 		a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
 	case first.Op == command.CartLine:
-		a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
-		a.addName(trees, statedb.Carts, statedb.LineName(a.name, key, first.ID))
-		a.addName(trees, statedb.IDs, statedb.LineName(a.name, key, first.ID))
-		if hold := command.HoldOf(first.ID); hold != "" {
-			a.addName(trees, statedb.IDs, statedb.Name(a.name, key, hold))
-		}
+		carts.EachWrite(key, first, func(key, write string) bool {
+			a.addLine(trees, key, first.ID, write)
+			return true
+		})
 	case first.Op.Cart(), first.Op == command.CartTend:
 		a.addName(trees, statedb.Carts, statedb.CartName(a.name, key))
 		if first.Op.Grows() { // a new name is looked for among the finished carts
 			a.addName(trees, statedb.IDs, statedb.CartName(a.name, key))
-			for line := range first.Lines() {
+			for _, line := range first.FirstKeys() {
 				a.trees.Add(trees, statedb.Rows, wire.ViewBytes(line))
 			}
 		}
@@ -105,8 +106,20 @@ func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *comman
 			a.addName(trees, statedb.IDs, statedb.Name(a.name, key, c.ID))
 		}
 	}
-	if mayHaveToken := call.Stamp <= lastToken; mayHaveToken && call.Token != (command.Token{}) {
+	if call.Token != (command.Token{}) && s.mayHaveToken(call) {
 		a.addName(trees, statedb.IDs, statedb.TokenName(a.name, key, call.Token.Sender, call.Token.Serial))
+	}
+}
+
+// addLine is for a record's write to one of its lines.
+func (a *Lookahead) addLine(trees *statedb.Range, key, cart, encoded string) {
+	a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
+	a.addName(trees, statedb.Carts, statedb.LineName(a.name, key, cart))
+	if write, _ := carts.DecodeWrite(encoded); write.NeedsSales() && !write.IsFirstSale {
+		a.addName(trees, statedb.IDs, statedb.LineName(a.name, key, cart))
+	}
+	if hold := command.HoldOf(cart); hold != "" {
+		a.addName(trees, statedb.IDs, statedb.Name(a.name, key, hold))
 	}
 }
 

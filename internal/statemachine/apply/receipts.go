@@ -65,7 +65,9 @@ func (m *Machine) putRefusal(cart string, r *carts.Record, q *carts.Request, cod
 func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Request) (command.Result, carts.Verdict) {
 	// Only a settled record has an answer for its asker, and only such a one tries another version.
 	asker, tried, wasSettled, itsAnswer := r.Asker, r.Tried.Number, r.Settled(), command.Result{}
-	if wasSettled {
+	if mayPassAsker := wasSettled && q.N > tried; mayPassAsker && asker.Sources {
+		itsAnswer = r.Outcome(command.CartSource)
+	} else if mayPassAsker {
 		itsAnswer = r.Outcome(command.CartReserve)
 	}
 	s := &m.carts
@@ -95,8 +97,8 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	triesVersion := wasSettled && max(r.Tried.Number, r.Change.Number) > tried
 	if triesVersion && r.State == command.CartOpen {
 		m.answerAsker(call.Key, asker, itsAnswer)
-		if r.Asker = (carts.Asker{}); q.Op == command.CartReserve && call.Token != (command.Token{}) {
-			r.Asker = carts.Asker{Token: call.Token, Stamp: call.Stamp}
+		if r.Asker = (carts.Asker{}); q.Op.Reserves() && call.Token != (command.Token{}) {
+			r.Asker = carts.Asker{Token: call.Token, Stamp: call.Stamp, Sources: q.Op == command.CartSource}
 		}
 	}
 	return result, verdict
@@ -111,7 +113,7 @@ func (m *Machine) answerAsker(cart string, asker carts.Asker, answer command.Res
 	m.name = statedb.TokenName(m.name[:0], cart, asker.Token.Sender, asker.Token.Serial)
 	m.payload = answer.Append(m.payload[:0])
 	m.dedup.PutUntil(m.name, m.payload, asker.Stamp)
-	m.noteToken(asker.Stamp)
+	m.noteToken(asker.Token, asker.Stamp)
 }
 
 // putReceipt stores m.payload under m.name, as a receipt of the record that was loaded last.

@@ -21,11 +21,11 @@ type Shared struct {
 
 	// origin is the local time at which the range's clock, run back from its last entry, would have read zero.
 	origin atomic.Int64
-	// lastToken is a recent Meta.LastToken, by which a scout guesses whether tokens will be looked up.
-	lastToken atomic.Uint64
+	// lastToken is Meta.LastToken. A stored token that the node has not noted has no later stamp than lastUnseenToken.
+	lastToken, lastUnseenToken atomic.Uint64
 	// hasEmbedded is a recent Meta.HasEmbedded.
 	hasEmbedded atomic.Bool
-	_           [12]byte // to fill a cache line
+	_           [4]byte // to fill a cache line
 }
 
 // Shared returns what other goroutines may use of the machine.

@@ -26,7 +26,7 @@ const (
 const (
 	stateBits, isEmbedded, isAdopting, isPacked = 0x07, 0x08, 0x10, 0x20
 
-	isOwed, isHeard, hasHeld, hasWant, hasSell = 1, 2, 4, 8, 16
+	isOwed, isHeard, hasHeld, hasWant, hasSell, hasDigits, isUpTo = 1, 2, 4, 8, 16, 32, 64
 )
 
 // The flags with which the packed form says which parts it has. Most records have few of them.
@@ -36,6 +36,8 @@ const (
 	hasRefusal
 	hasChange
 	isWithdrawn
+	hasPlan
+	askerSources
 )
 
 // The flags that follow the time of a doubt. Format 10 has only the first.
@@ -121,7 +123,8 @@ func (r *Record) flags() (flags byte) {
 // Append encodes the record of a name, as a range of that format stores it. An ended record is kept for the id window,
 // so it leaves out what only an open one has.
 func (r *Record) Append(b []byte, name string, format formats.Version) []byte {
-	flags, packs := r.flags(), format >= formats.V11
+	flags := r.flags()
+	packs := format >= formats.V11 || r.WasPacked // a restore can give a range later records than its format
 	head := byte(r.State) | flagIf(r.Embedded, isEmbedded) | flagIf(r.Adopting, isAdopting) | flagIf(packs, isPacked)
 	if b = append(b, head, flags); flags&hasAsker != 0 {
 		b = wire.Uint(wire.Uint(wire.Fixed(b, r.Asker.Token.Sender), r.Asker.Token.Serial), r.Asker.Stamp)
@@ -176,7 +179,8 @@ func (r *Record) appendPackedFields(b []byte) []byte {
 	isOpen := r.State == command.CartOpen
 	parts := flagIf(r.SoldAt != 0, hasSoldAt) | flagIf(r.Tried != r.InForce, hasOtherTried) |
 		flagIf(r.Refusal != command.OK || r.Shortages != "", hasRefusal) |
-		flagIf(isOpen && (r.changing() || r.ChangeDeadline != 0), hasChange) | flagIf(isOpen && r.Withdrawn, isWithdrawn)
+		flagIf(isOpen && (r.changing() || r.ChangeDeadline != 0), hasChange) | flagIf(isOpen && r.Withdrawn, isWithdrawn) |
+		flagIf(r.Plan != "", hasPlan) | flagIf(isOpen && r.Asker.Sources, askerSources)
 	if b = r.InForce.append(wire.Int(append(b, parts), r.Step)); isOpen {
 		b = wire.Int(b, r.Deadline.Milliseconds())
 	}
@@ -191,6 +195,9 @@ func (r *Record) appendPackedFields(b []byte) []byte {
 	}
 	if parts&hasChange != 0 {
 		b = wire.Int(r.Change.append(b), r.ChangeDeadline.Milliseconds())
+	}
+	if parts&hasPlan != 0 {
+		b = wire.Bytes(b, r.Plan)
 	}
 	return b
 }
@@ -213,10 +220,13 @@ func (r *Record) readPackedFields(in *wire.Reader) {
 	if parts&hasChange != 0 {
 		r.Change, r.ChangeDeadline = readVersion(in), readMillis(in)
 	}
+	if r.Asker.Sources = parts&askerSources != 0; parts&hasPlan != 0 {
+		r.Plan = in.Text()
+	}
 }
 
 // appendPackedItems gives of each key only what follows the prefix that it shares with the key before, or for the first
-// with the cart's name. It leaves out the quantities that are zero.
+// with the cart's name. It gives a product's number at the end of a key in binary, and no quantity that is zero.
 func (r *Record) appendPackedItems(b []byte, name string) []byte {
 	previous := name
 	for i := range r.Items {
@@ -224,28 +234,58 @@ func (r *Record) appendPackedItems(b []byte, name string) []byte {
 		for shared < min(len(previous), len(it.Key)) && previous[shared] == it.Key[shared] {
 			shared++
 		}
-		b, previous = wire.Bytes(wire.Len(b, shared), it.Key[shared:]), it.Key
-		b = append(b, flagIf(it.Owed, isOwed)|flagIf(it.Heard, isHeard)|
+		text, digits, number := cutNumber(it.Key[shared:])
+		b, previous = wire.Bytes(wire.Len(b, shared), text), it.Key
+		b = append(b, flagIf(it.Owed, isOwed)|flagIf(it.Heard, isHeard)|flagIf(digits != 0, hasDigits)|flagIf(it.UpTo, isUpTo)|
 			flagIf(it.Held != 0, hasHeld)|flagIf(it.Want != 0, hasWant)|flagIf(it.Sell != 0, hasSell))
+		if digits != 0 {
+			b = wire.Uint(append(b, byte(digits)), number)
+		}
 		for _, quantity := range [...]int64{it.Held, it.Want, it.Sell} {
 			if quantity != 0 {
 				b = wire.Int(b, quantity)
 			}
 		}
+		if it.UpTo {
+			b = wire.Int(b, it.Keep)
+		}
 	}
 	return b
 }
 
+// cutNumber takes the decimal digits off the end of a string, if they are enough to be shorter in binary.
+func cutNumber(s string) (text string, digits int, number uint64) {
+	const fewest, most = 4, 19
+	for scale := uint64(1); digits < min(len(s), most) && s[len(s)-1-digits]-'0' < 10; digits, scale = digits+1, 10*scale {
+		number += scale * uint64(s[len(s)-1-digits]-'0')
+	}
+	if digits < fewest {
+		return s, 0, 0
+	}
+	return s[:len(s)-digits], digits, number
+}
+
+// appendNumber undoes cutNumber.
+func appendNumber(text []byte, digits int, number uint64) []byte {
+	start := len(text)
+	text = append(text, make([]byte, digits)...)
+	for i := len(text) - 1; i >= start; i, number = i-1, number/10 {
+		text[i] = '0' + byte(number%10)
+	}
+	return text
+}
+
 func (r *Record) readPackedItems(in *wire.Reader, name string, keys []byte) []byte {
 	for previous := name; in.More(); {
-		shared, rest, flags := in.Uint(), in.Text(), in.Byte()
-		if shared > uint64(len(previous)) || int(shared)+len(rest) > command.MaxKeyBytes {
-			in.Fail()
-			break
-		}
+		shared, text, flags := in.Uint(), in.Text(), in.Byte()
 		start := len(keys)
-		keys = append(append(keys, previous[:shared]...), rest...)
+		if keys = append(append(keys, previous[:min(shared, uint64(len(previous)))]...), text...); flags&hasDigits != 0 {
+			keys = appendNumber(keys, int(in.Byte()), in.Uint())
+		}
 		it := Item{Key: wire.View(keys[start:]), Owed: flags&isOwed != 0, Heard: flags&isHeard != 0}
+		if shared > uint64(len(previous)) || len(it.Key) > command.MaxKeyBytes {
+			in.Fail()
+		}
 		if flags&hasHeld != 0 {
 			it.Held = in.Int()
 		}
@@ -254,6 +294,9 @@ func (r *Record) readPackedItems(in *wire.Reader, name string, keys []byte) []by
 		}
 		if flags&hasSell != 0 {
 			it.Sell = in.Int()
+		}
+		if it.UpTo = flags&isUpTo != 0; it.UpTo {
+			it.Keep = in.Int()
 		}
 		r.Items, previous = append(r.Items, it), it.Key
 	}
@@ -282,7 +325,7 @@ func (r *Record) decode(keys []byte, name, data string) ([]byte, error) {
 		in.Fail()
 	}
 	if flags&hasAsker != 0 {
-		r.Asker = Asker{command.Token{Sender: in.Fixed(), Serial: in.Uint()}, ticks.Tick(in.Uint())}
+		r.Asker = Asker{Token: command.Token{Sender: in.Fixed(), Serial: in.Uint()}, Stamp: ticks.Tick(in.Uint())}
 	}
 	if flags&hasClaims != 0 {
 		r.Claims.read(&in)
@@ -296,7 +339,7 @@ func (r *Record) decode(keys []byte, name, data string) ([]byte, error) {
 	if flags&hasDoubt != 0 {
 		r.readDoubt(&in)
 	}
-	if head&isPacked == 0 {
+	if r.WasPacked = head&isPacked != 0; !r.WasPacked {
 		r.readPlain(&in)
 	} else {
 		r.readPackedFields(&in)

@@ -72,7 +72,7 @@ type Config struct {
 // The store's shares of the node's memory: one part in so many.
 const (
 	journalShare  = 8   // beyond it the largest runs in memory go to files, and at twice that, writes are refused
-	indexShare    = 6   // beyond it the filters of the oldest ids are dropped, and then the indexes that are not in use
+	indexShare    = 6   // beyond it the filters of old ids shrink, and then unused indexes go; see indexBudget
 	recycledShare = 40  // beyond it the memory of old runs and indexes is left to the garbage collector
 	memtableShare = 128 // for each of Pebble's, of which there are mostly two
 )
@@ -324,6 +324,9 @@ func (s *Store) ReadRound() uint64 { return s.folder.ReadRound() }
 
 // DiskReads counts the reads of runs that the page cache could not serve, those of compactions included, and their time.
 func (s *Store) DiskReads() (count uint64, took time.Duration) { return s.folder.DiskReads() }
+
+// Lookups counts the searches of saved runs, for reads and for writes, on leaders and followers.
+func (s *Store) Lookups() uint64 { return s.folder.Lookups() }
 
 // PageReads counts the pages that look-ups have had to ask of their files, since the buffer pool lacked them.
 func (s *Store) PageReads() uint64 { return s.folder.PageReads() }
