@@ -40,6 +40,7 @@ const (
 type Party struct {
 	Node  keyspace.NodeID
 	Takes bool
+	Leads bool // the leadership comes or goes with the replica: see HeirAtHome
 	Load
 }
 
@@ -105,8 +106,8 @@ func gain(w Weight, times float64, gap, unit, friction Weight) (sum float64) {
 }
 
 // moveGain is the gain of a move for each copy that it takes, or zero if it is uncalled for.
-func (b *Balancer) moveGain(r *Range, parties []Party) float64 {
-	w, leading := r.Weight, b.leadingGain(r, parties)
+func (b *Balancer) moveGain(w Weight, parties []Party) float64 {
+	leading := b.leadingGain(w, parties)
 	var gap Weight
 	copies, busiest := 0.0, 0.0
 	for _, p := range parties {
@@ -125,19 +126,29 @@ func (b *Balancer) moveGain(r *Range, parties []Party) float64 {
 	return (leading + gain(w, copies, gap, b.heldUnit, moveFriction)) / max(copies, 1)
 }
 
-// leadingGain is the gain of a move that takes a range from this node to another of the same home, which must then lead
-// it. With one replica in each region, no transfer could even out what such nodes lead.
-func (b *Balancer) leadingGain(r *Range, parties []Party) float64 {
-	if !b.hasHomes() || len(b.Fleet.PlacementOf(r.Descriptor).Home) == 0 {
+// HeirAtHome returns the node that must lead r after a move, if that takes r's only replica in a home region from this
+// node to another. Otherwise it returns zero. With one replica in each region, only such moves can even out what a
+// home's nodes lead, so they count as transfers too.
+func (v *View) HeirAtHome(r *Range, to Copyset) keyspace.NodeID {
+	if !v.hasHomes() || slices.Contains(to, v.Self) || len(v.Fleet.PlacementOf(r.Descriptor).Home) == 0 {
 		return 0
 	}
-	region := b.regionOf(b.Self)
-	from := slices.IndexFunc(parties, func(p Party) bool { return p.Node == b.Self })
-	to := slices.IndexFunc(parties, func(p Party) bool { return p.Takes && b.regionOf(p.Node) == region })
-	if from < 0 || to < 0 || b.countIn(r.StayingVoters(), region) > 1 {
+	region := v.regionOf(v.Self)
+	heir := slices.IndexFunc(to, func(id keyspace.NodeID) bool { return v.regionOf(id) == region })
+	if heir < 0 || v.countIn(r.StayingVoters(), region) > 1 {
 		return 0
 	}
-	return b.transferGain(r.Weight, parties[from].Load, parties[to].Load, homeMoveFriction)
+	return to[heir]
+}
+
+// leadingGain is the gain of the leadership that goes with a move, if one does.
+func (b *Balancer) leadingGain(w Weight, parties []Party) float64 {
+	from := slices.IndexFunc(parties, func(p Party) bool { return p.Leads && !p.Takes })
+	to := slices.IndexFunc(parties, func(p Party) bool { return p.Leads && p.Takes })
+	if from < 0 || to < 0 {
+		return 0
+	}
+	return b.transferGain(w, parties[from].Load, parties[to].Load, homeMoveFriction)
 }
 
 // calledFor reports whether some party is in need of a move, and none that is short gives.
@@ -163,7 +174,7 @@ func (b *Balancer) calledFor(parties []Party) (needed bool) {
 }
 
 // WorthMoving reports whether a range should move between these nodes.
-func (b *Balancer) WorthMoving(r *Range, parties []Party) bool { return b.moveGain(r, parties) > 0 }
+func (b *Balancer) WorthMoving(w Weight, parties []Party) bool { return b.moveGain(w, parties) > 0 }
 
 // Surplus counts the replicas for which this node should look for homes beyond its neighbours.
 func (v *View) Surplus() int {
@@ -212,12 +223,12 @@ func (b *Balancer) bestSet(r *Range, oneCopy bool) (best Copyset) {
 		if !demand.allows(set) {
 			continue
 		}
-		parties = r.parties(parties[:0], set, func(id keyspace.NodeID) Load { return b.Nodes[id].Load })
+		parties = b.parties(parties[:0], r, set, func(id keyspace.NodeID) Load { return b.Nodes[id].Load })
 		// Only the newcomers need room. Otherwise one new node could never relieve full ones.
 		if slices.ContainsFunc(parties, func(p Party) bool { return p.Takes && (b.refuses(p.Node) || b.pressed(p.Node)) }) {
 			continue
 		}
-		if g := b.moveGain(r, parties); g > bestGain && (!oneCopy || len(parties) == 2) {
+		if g := b.moveGain(r.Weight, parties); g > bestGain && (!oneCopy || len(parties) == 2) {
 			best, bestGain = set, g
 		}
 	}
@@ -225,15 +236,16 @@ func (b *Balancer) bestSet(r *Range, oneCopy bool) (best Copyset) {
 }
 
 // parties appends those of r's move to a copyset.
-func (r *Range) parties(parties []Party, to Copyset, loadOf func(keyspace.NodeID) Load) []Party {
+func (v *View) parties(parties []Party, r *Range, to Copyset, loadOf func(keyspace.NodeID) Load) []Party {
+	heir := v.HeirAtHome(r, to)
 	for _, id := range to {
 		if _, member := r.On(id); !member {
-			parties = append(parties, Party{Node: id, Takes: true, Load: loadOf(id)})
+			parties = append(parties, Party{Node: id, Takes: true, Leads: id == heir, Load: loadOf(id)})
 		}
 	}
 	for _, m := range r.Members {
 		if !slices.Contains(to, m.Node) {
-			parties = append(parties, Party{Node: m.Node, Load: loadOf(m.Node)})
+			parties = append(parties, Party{Node: m.Node, Leads: heir != 0 && m.Node == v.Self, Load: loadOf(m.Node)})
 		}
 	}
 	return parties
@@ -241,6 +253,9 @@ func (r *Range) parties(parties []Party, to Copyset, loadOf func(keyspace.NodeID
 
 // Shift counts a range on a copyset instead of on its members.
 func (v *View) Shift(r *Range, to Copyset) {
+	if heir := v.HeirAtHome(r, to); v.Nodes[heir] != nil {
+		v.shiftLeader(r, heir)
+	}
 	for _, m := range r.Members {
 		if n := v.Nodes[m.Node]; n != nil {
 			n.Held = n.Held.Plus(-1, r.Weight)

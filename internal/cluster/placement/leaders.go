@@ -15,7 +15,7 @@ var (
 	// transferFriction is the gap between two leaders, in means, that is left alone.
 	transferFriction = Weight{Count: 0.04, Rate: 0.06}
 	// homeMoveFriction replaces it where a leadership can stay at home only if its replica moves too.
-	homeMoveFriction = Weight{Count: 0.2, Rate: 0.2}
+	homeMoveFriction = Weight{Count: 0.1, Rate: 0.1}
 )
 
 const (

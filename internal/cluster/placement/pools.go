@@ -88,3 +88,16 @@ func Spares(f *directory.Fleet, id keyspace.NodeID) bool {
 	p, isIt := poolsOf(f, f.Regions()), func(other directory.Node) bool { return other.ID == id }
 	return !slices.ContainsFunc(p.spread, isIt) && !slices.ContainsFunc(p.local[n.Region], isIt)
 }
+
+// IsNeededForSurvival reports whether a node would keep its replicas if it were drained, among regions. It takes the
+// nodes that are away to come back.
+func IsNeededForSurvival(f *directory.Fleet, id keyspace.NodeID) bool {
+	drained := *f
+	drained.Nodes = slices.Clone(f.Nodes)
+	for i, n := range drained.Nodes {
+		if drained.Nodes[i].Gone = false; n.ID == id {
+			drained.Nodes[i].State = directory.Draining
+		}
+	}
+	return f.Regions() != nil && !Spares(&drained, id)
+}

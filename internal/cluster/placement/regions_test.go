@@ -121,7 +121,11 @@ func TestCopysetsGiveEveryRuleWhatItAsksWhileNodesComeAndGo(t *testing.T) {
 }
 
 func TestTheLastNodeOfARegionIsNotSparedUntilAnotherCanTakeItsPlace(t *testing.T) {
-	f := published(altered(published(regionalFleet(3, 3, 3, 1)), 3, func(n *directory.Node) { n.State = directory.Draining }))
+	f := published(regionalFleet(3, 3, 3, 1))
+	if !IsNeededForSurvival(f, 3) || IsNeededForSurvival(f, 2) {
+		t.Error("the west's one node is not the only one that is needed")
+	}
+	f = published(altered(f, 3, func(n *directory.Node) { n.State = directory.Draining }))
 	if Spares(f, 3) || len(NewLayout(f).Of(3)) != len(f.Copysets) {
 		t.Errorf("the copysets do without the west: %v", f.Copysets)
 	}
@@ -191,8 +195,12 @@ func TestTheNodesOfEachHomeLeadAlike(t *testing.T) {
 		led[n.Region] = append(led[n.Region], m.loads[n.ID].Led[Rate])
 	}
 	for region, rates := range led {
-		if t.Logf("%s leads %.0f", region, rates); slices.Max(rates) > 1.3*slices.Min(rates) {
-			t.Error("that is uneven")
+		mean := 0.0
+		for _, rate := range rates {
+			mean += rate / float64(len(rates))
+		}
+		if t.Logf("%s leads %.0f", region, rates); slices.Max(rates) > 1.15*mean || slices.Min(rates) < 0.85*mean {
+			t.Error("a node is more than 15% off its region's mean")
 		}
 	}
 }

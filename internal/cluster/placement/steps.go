@@ -75,7 +75,8 @@ func (v *View) DropBroken(r *Range) Action {
 		return Action{}
 	}
 	// Without two of five, a pair would be the majority. Then one is replaced before the other leaves.
-	for _, voters := range []Copyset{others, without(r.StayingVoters(), r.Broken[0])} {
+	first := slices.IndexFunc(r.Members, func(m keyspace.Member) bool { return r.isBroken(m.Node) })
+	for _, voters := range []Copyset{others, without(r.StayingVoters(), r.Members[first].Node)} {
 		if v.mayVote(r, voters) {
 			return changeVoters(voters)
 		}
@@ -86,9 +87,10 @@ func (v *View) DropBroken(r *Range) Action {
 // catchUp makes each node of a copyset a voter, or a learner that works.
 func (v *View) catchUp(r *Range, to Copyset) (pending Action) {
 	var ready keyspace.NodeID
+	isShort := r.Voters() < v.fewestVoters(r)
 	for _, id := range to {
 		switch m, member := r.On(id); {
-		case member && !m.Learner && !r.isBroken(id):
+		case member && !m.Learner && !(isShort && r.isBroken(id)):
 		case v.down(id):
 			return Stuck.On(id)
 		case !member:
@@ -101,8 +103,8 @@ func (v *View) catchUp(r *Range, to Copyset) (pending Action) {
 			pending = Wait.On(id)
 		}
 	}
-	// A range that is short of voters does not let one learner wait for another.
-	if pending.Verb == Wait && ready != 0 && r.Voters() < v.fewestVoters(r) {
+	// A range that is short of voters does not let one learner wait for another, or for a broken voter.
+	if pending.Verb == Wait && ready != 0 && isShort {
 		return changeVoters(with(r.StayingVoters(), ready))
 	}
 	return pending

@@ -309,6 +309,6 @@ func (g *merger) answer(from keyspace.NodeID, m message) {
 			to = append(to, m.Node)
 		}
 		slices.Sort(to)
-		g.mover.begin(newMove(w, to))
+		g.mover.begin(g.mover.newMove(w, to))
 	}
 }

@@ -48,10 +48,14 @@ type message struct {
 	weight  placement.Weight
 	load    placement.Load
 	effort  uint64 // thousandths of a worker's time; only about a piece of a group, so only from format 11 on
+	leads   bool   // in an offer, as in a party; only about a range with a home, so only from format 11 on
 }
 
 // The tags of a message's optional fields.
-const effortTag byte = 1
+const (
+	effortTag byte = iota + 1
+	leadsTag
+)
 
 // diskBytes returns the size on disk of the range that is offered. A node of format 10 gives only its larger weight.
 func (m *message) diskBytes() float64 {
@@ -64,7 +68,7 @@ func (s *Rebalancer) send(to keyspace.NodeID, m message) {
 		return
 	}
 	b, start := wire.BeginOptional(wire.Bool([]byte{byte(m.kind), byte(m.role)}, m.yes))
-	b = wire.EndOptional(wire.OptionalUint(b, effortTag, m.effort), start)
+	b = wire.EndOptional(wire.OptionalFlag(wire.OptionalUint(b, effortTag, m.effort), leadsTag, m.leads), start)
 	b = wire.Uint(wire.Uint(b, m.rangeID), m.node)
 	s.cfg.Network.Send(to, peer.Placement, m.load.Append(m.weight.Append(m.store.Append(b))))
 }
@@ -76,6 +80,8 @@ func (s *Rebalancer) receive(from keyspace.NodeID, data []byte) error {
 		switch tag {
 		case effortTag:
 			m.effort = r.Uint()
+		case leadsTag:
+			m.leads = true
 		default:
 			r.Fail()
 		}

@@ -40,21 +40,23 @@ type move struct {
 type party struct {
 	node     keyspace.NodeID
 	role     role
+	leads    bool // the leadership comes or goes with its replica
 	answered bool
 	added    bool // its consent is spent: if the learner is lost, the store that it named is no more
 	store    keyspace.StoreID
 	load     placement.Load
 }
 
-func newMove(w *ledRange, to placement.Copyset) *move {
+func (v *mover) newMove(w *ledRange, to placement.Copyset) *move {
+	heir := v.view.HeirAtHome(&w.Range, to)
 	m := &move{ledRange: w, epoch: w.Epoch, weight: w.Weight, diskBytes: w.diskBytes, to: to}
 	for _, id := range placement.Newcomers(&w.Range, to) {
-		m.parties = append(m.parties, party{node: id, role: take})
+		m.parties = append(m.parties, party{node: id, role: take, leads: id == heir})
 		m.copies++
 	}
 	for _, member := range w.Members {
 		if !slices.Contains(to, member.Node) {
-			m.parties = append(m.parties, party{node: member.Node, role: shed})
+			m.parties = append(m.parties, party{node: member.Node, role: shed, leads: heir != 0 && member.Node == v.cfg.Node})
 		}
 	}
 	return m
@@ -97,9 +99,9 @@ func (m *move) worthwhile(b *placement.Balancer) bool {
 	}
 	var parties []placement.Party
 	for _, p := range m.parties {
-		parties = append(parties, placement.Party{Node: p.node, Takes: p.role == take, Load: p.load})
+		parties = append(parties, placement.Party{Node: p.node, Takes: p.role == take, Leads: p.leads, Load: p.load})
 	}
-	return b.WorthMoving(&placement.Range{Descriptor: m.ledRange.Descriptor, Weight: m.weight}, parties)
+	return b.WorthMoving(m.weight, parties)
 }
 
 func (v *mover) offer(m *move) {
@@ -107,7 +109,7 @@ func (v *mover) offer(m *move) {
 	for _, p := range m.parties {
 		if !p.answered {
 			flagged := m.endangered || m.scatters && p.role == lead
-			asked := message{kind: offer, rangeID: m.ledRange.ID, role: p.role, weight: m.weight, yes: flagged}
+			asked := message{kind: offer, rangeID: m.ledRange.ID, role: p.role, weight: m.weight, yes: flagged, leads: p.leads}
 			asked.load.Held[placement.Bytes] = m.diskBytes
 			v.send(p.node, asked)
 		}

@@ -65,7 +65,7 @@ func (v *mover) repair(led []*ledRange) {
 			// A lost member leaves without waiting for its turn to be copied. Until then, no member that reboots can complete its recovery.
 			to = v.view.Unbroken(&w.Range)
 		}
-		m, rank := newMove(w, to), 2
+		m, rank := v.newMove(w, to), 2
 		m.endangered = v.view.Endangered(&w.Range)
 		if m.copies == 0 {
 			rank = 0
@@ -109,7 +109,7 @@ func (v *mover) scatter(led []*ledRange) {
 func (v *mover) planMove(w *ledRange) bool {
 	to := v.balancer.Move(&w.Range)
 	if to != nil {
-		m := newMove(w, to)
+		m := v.newMove(w, to)
 		m.optional, v.plans = true, append(v.plans, m)
 	}
 	return to != nil
@@ -274,7 +274,7 @@ func (v *mover) inherit(id keyspace.RangeID, deadline time.Duration) {
 		return
 	}
 	if w := v.trackRange(&status); !w.busy() {
-		v.begin(newMove(w, w.StayingVoters()))
+		v.begin(v.newMove(w, w.StayingVoters()))
 	}
 }
 

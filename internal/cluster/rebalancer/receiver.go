@@ -45,6 +45,7 @@ type receiver struct {
 
 type promise struct {
 	role   role
+	leads  bool // as in a party
 	weight placement.Weight
 	until  time.Duration
 	// These are of a replica that is to be taken.
@@ -103,6 +104,11 @@ func (r *receiver) recount(replicas []host.Status) {
 			return cmp.Compare(s.Range.ID, id)
 		})
 		led := held && replicas[i].Leading
+		if p.leads && p.role == take && held { // the leadership is still to come
+			p.role = lead
+		}
+		p.leads = p.leads && (p.role == take || p.role == shed && led)
+		r.promises[id] = p
 		kept := p.role == take && held || p.role == shed && !held || p.role == lead && led || p.role == yield && !led
 		if kept || now > p.until {
 			delete(r.promises, id)
@@ -118,7 +124,8 @@ func (r *receiver) count(p promise, times float64) {
 	}
 	if p.role == take || p.role == shed {
 		r.current.Held = r.current.Held.Plus(times, p.weight)
-	} else {
+	}
+	if p.role == lead || p.role == yield || p.leads {
 		r.current.Led = r.current.Led.Plus(times, p.weight.Leading())
 	}
 	r.announced = false
@@ -152,7 +159,7 @@ func (r *receiver) consider(from keyspace.NodeID, o message) message {
 	if o.role == lead && (!r.open() || h.Hampered() || h.ApplyBacklogBytes > behindBytes) {
 		return answer
 	}
-	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime, isPaid: o.role == lead && r.isForBalance(from, o)}
+	p := promise{role: o.role, leads: o.leads, weight: o.weight, until: r.now() + restTime, isPaid: o.role == lead && r.isForBalance(from, o)}
 	if p.isPaid && !r.budget.Take(r.now(), r.current.Held[placement.Count]) {
 		return answer
 	}

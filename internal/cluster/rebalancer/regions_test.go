@@ -61,6 +61,22 @@ func (c *country) setRules(placements ...keyrules.Placement) {
 	c.Require("the rules are set", 5*time.Second, func() bool { return isSet })
 }
 
+// within waits until trouble returns nil, and no range is half moved. Writes go on, so followers are seldom quite current.
+func (c *country) within(limit time.Duration, trouble func() error) {
+	c.t.Helper()
+	c.Settle(c.Now()+limit, func() error {
+		for _, d := range c.Ranges() {
+			if len(d.Members) != c.Replicas() || len(d.StayingVoters()) != c.Replicas() {
+				return fmt.Errorf("%v is being moved", d)
+			}
+		}
+		return trouble()
+	})
+	if c.Failure() != nil {
+		c.t.FailNow()
+	}
+}
+
 func home(regions ...string) keyrules.Placement { return keyrules.Placement{Home: regions} }
 
 // placed is trouble unless each range survives what it must, and is led from the first of its homes that is not lost.
@@ -117,7 +133,15 @@ func TestALostRegionIsNotRebuiltAndGetsItsLeadersBack(t *testing.T) {
 	c.setRules(home("east", "west"), home("east", "central"), home("west"))
 	c.within(time.Minute, c.placed(""))
 	c.checkRest()
-	moves, transfers := c.count(observe.MembersChanged), c.count(observe.TransferForHome)
+	inEast := func() (ranges []keyspace.RangeID) {
+		for _, d := range c.Ranges() {
+			if slices.ContainsFunc(d.Members, func(m keyspace.Member) bool { return c.Machine(m.Node).Region() == "east" }) {
+				ranges = append(ranges, d.ID)
+			}
+		}
+		return ranges
+	}
+	before, transfers := inEast(), c.count(observe.TransferForHome)
 	for _, m := range c.InRegion("east") {
 		m.Kill()
 	}
@@ -127,8 +151,8 @@ func TestALostRegionIsNotRebuiltAndGetsItsLeadersBack(t *testing.T) {
 	}
 	c.Run(4 * replaceAfter)
 	for _, m := range c.InRegion("east") {
-		if n := c.count(observe.MembersChanged) - moves; n > 0 {
-			t.Fatalf("members changed %d times while nodes of the east were away", n)
+		if now := inEast(); !slices.Equal(now, before) {
+			t.Fatalf("the east had the ranges %v, and while it was away came to have %v", before, now)
 		}
 		m.Start()
 		c.Run(replaceAfter / 3)

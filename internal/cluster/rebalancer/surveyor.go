@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 )
 
 // This file compares the ranges that are led here with the cluster's rules. The splitter and the merger act on what it
@@ -60,27 +61,27 @@ type survey struct {
 
 // RuleProgress says which of the ranges that a node leads follow its rules. It is immutable.
 type RuleProgress struct {
-	rulesVersion int64
-	following    map[keyspace.RangeID]keyspace.Span
-	// Obstacle is why one of the other ranges could not be split or merged at the last attempt, or nil.
+	fleet     *directory.Fleet
+	following map[keyspace.RangeID]keyspace.Span
+	// Obstacle is why one of the other ranges does not, or nil.
 	Obstacle error
 }
 
-// RuleProgress returns what the last round found. It is nil if the node has no rules.
+// RuleProgress returns what the last round found. It is nil if the cluster has neither rules nor regions.
 func (s *Rebalancer) RuleProgress() *RuleProgress {
 	fleet := s.cfg.Directory.Fleet()
-	if fleet.Rules.IsEmpty() {
+	if !asksForAnything(fleet) {
 		return nil
 	}
-	if p := s.surveyor.progress.Load(); p != nil && p.rulesVersion == fleet.RulesVersion {
+	if p := s.surveyor.progress.Load(); p != nil && p.fleet == fleet {
 		return p
 	}
 	return &RuleProgress{}
 }
 
-// Follows reports whether a range that is led here is known to have the bounds that the rules ask for.
+// Follows reports whether a range that is led here is known to have the bounds and the placement that are asked for.
 func (p *RuleProgress) Follows(d *keyspace.Descriptor) bool {
-	if p == nil || d.IsDirectory() {
+	if p == nil {
 		return true
 	}
 	span, found := p.following[d.ID]
@@ -224,19 +225,29 @@ func (s *Rebalancer) needsBoundary(w *ledRange) bool {
 	return rules.PartsGroup(w.Start) || s.hasRoomFor(0, crowdedRangesPerNode)
 }
 
-// report publishes which ranges follow the rules, and returns whether all do.
+// report publishes which ranges have the bounds, the replicas and the leaders that the rules and the regions ask for.
+// It returns whether all do.
 func (u *surveyor) report(led []*ledRange) (allFollow bool) {
-	if u.rules().IsEmpty() {
+	if !asksForAnything(u.view.Fleet) {
 		return true
 	}
-	p := &RuleProgress{rulesVersion: u.view.Fleet.RulesVersion, following: map[keyspace.RangeID]keyspace.Span{}}
+	p := &RuleProgress{fleet: u.view.Fleet, following: map[keyspace.RangeID]keyspace.Span{}}
 	for _, w := range led {
-		if w.IsDirectory() || u.needsNoCut(w) && (w.apartUntil != 0 || !u.merger.endsInsideGroup(w)) {
-			p.following[w.ID], w.obstacle = w.Span, nil
-		} else if w.obstacle != nil {
+		isUnruled := w.IsDirectory() || u.rules().IsEmpty()
+		if isUnruled || u.needsNoCut(w) && (w.apartUntil != 0 || !u.merger.endsInsideGroup(w)) {
+			if w.obstacle = u.view.Misplacement(&w.Range); w.obstacle == nil {
+				p.following[w.ID] = w.Span
+			}
+		}
+		if w.obstacle != nil {
 			p.Obstacle = fmt.Errorf("r%d: %w", w.ID, w.obstacle)
 		}
 	}
 	u.progress.Store(p)
 	return len(p.following) == len(led)
+}
+
+// asksForAnything reports whether a fleet has rules, or regions that its ranges must be spread over.
+func asksForAnything(f *directory.Fleet) bool {
+	return !f.Rules.IsEmpty() || slices.ContainsFunc(f.Nodes, func(n directory.Node) bool { return n.Region != "" })
 }

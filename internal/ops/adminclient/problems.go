@@ -52,7 +52,8 @@ const maxNamed = 8
 // problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
 func (r *roster) problems(views []*view) []string {
 	all := slices.Concat(
-		r.upgrade().problems(), r.outages(views), r.spaceOutages(views), r.corruptions(), damages(views), r.nodeProblems())
+		r.upgrade().problems(), r.outages(views), r.lostRegions(views), r.spaceOutages(views), r.corruptions(),
+		damages(views), r.nodeProblems())
 	return append([]string{}, all...) // [] in JSON, not null
 }
 

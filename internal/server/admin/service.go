@@ -25,6 +25,7 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/cluster/ticker"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -249,6 +250,9 @@ func (s service) Summarize(ctx context.Context, request *adminpb.SummaryRequest)
 	for _, node := range m.Directory.Disputes() {
 		reply.Disputed = append(reply.Disputed, uint32(node))
 	}
+	for _, s := range m.Directory.Fleet().Shortfalls() {
+		reply.Problems = append(reply.Problems, &adminpb.Problem{Kind: "placement", Why: s.Why, Advice: s.Advice})
+	}
 	progress := m.RuleProgress()
 	if reply.HasRules = progress != nil; reply.HasRules && progress.Obstacle != nil {
 		reply.RuleObstacle = progress.Obstacle.Error()
@@ -413,7 +417,13 @@ func shortage(fleet *directory.Fleet, leaver keyspace.NodeID) error {
 			others++
 		}
 	}
-	if n, known := fleet.Node(leaver); !known || n.State != directory.Active || others >= fleet.Replicas {
+	switch n, known := fleet.Node(leaver); {
+	case !known || n.State != directory.Active:
+		return nil
+	case others >= fleet.Replicas && placement.IsNeededForSurvival(fleet, leaver):
+		return fmt.Errorf("%w: without n%d, one region or zone would have most of some ranges' replicas; "+
+			"first add a node in its place, in the region %s", errTooFewNodes, leaver, n.Region)
+	case others >= fleet.Replicas:
 		return nil
 	}
 	return fmt.Errorf("%w: each range needs %d, and only %d besides n%d are active; add a node first", errTooFewNodes, fleet.Replicas, others, leaver)
