@@ -76,20 +76,27 @@ var graveFaults = []fault{
 
 // FaultNames lists the faults that a run can inject.
 func FaultNames() (names []string) {
-	for _, f := range slices.Concat(briefFaults, graveFaults) {
+	for _, f := range slices.Concat(briefFaults, graveFaults, regionFaults) {
 		names = append(names, f.name)
 	}
 	return names
 }
 
-func chooseFaults(names []string) (brief, grave deck, err error) {
+func chooseFaults(names []string, hasRegions bool) (brief, grave deck, err error) {
 	for _, name := range names {
 		if !slices.Contains(FaultNames(), name) {
 			return brief, grave, fmt.Errorf("there is no fault %q: choose from %s", name, strings.Join(FaultNames(), ", "))
 		}
+		if !hasRegions && slices.ContainsFunc(regionFaults, func(f fault) bool { return f.name == name }) {
+			return brief, grave, fmt.Errorf("the fault %s needs --regions", name)
+		}
 	}
 	unwanted := func(f fault) bool { return len(names) > 0 && !slices.Contains(names, f.name) }
-	brief.faults = slices.DeleteFunc(slices.Clone(briefFaults), unwanted)
+	brief.faults = slices.Clone(briefFaults)
+	if hasRegions {
+		brief.faults = append(brief.faults, regionFaults...)
+	}
+	brief.faults = slices.DeleteFunc(brief.faults, unwanted)
 	grave.faults = slices.DeleteFunc(slices.Clone(graveFaults), unwanted)
 	return brief, grave, nil
 }

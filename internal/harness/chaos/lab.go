@@ -86,7 +86,7 @@ func (m *member) release() { <-m.claim }
 
 func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab, err error) {
 	l := &lab{run: r, abort: abort}
-	l.brief, l.grave, err = chooseFaults(r.Faults)
+	l.brief, l.grave, err = chooseFaults(r.Faults, len(r.Geography.Regions) > 0)
 	if err != nil {
 		return nil, err
 	}

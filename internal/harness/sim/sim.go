@@ -97,6 +97,7 @@ func newRun(seed uint64, trace io.Writer) *run {
 	r.plan.pipelineApplying(seed)
 	r.plan.mergeSoon(seed)
 	r.plan.chooseBuilds(seed)
+	r.plan.spreadOverRegions(seed)
 	w.Logf("seed %d: %+v", seed, r.plan)
 	r.Cluster = cluster.Bootstrap(w, r.plan.Config)
 	r.load = workload.New(r.Cluster, r.plan.keys)

@@ -127,9 +127,10 @@ function showNodes({health, traffic, cores}) {
     whole(n.replicas), whole(n.leaders), [whole(served(n)), bar(served(n), most)], cores[n.id]?.toFixed(2) ?? "–",
     ...[n.memory_bytes, n.log_bytes, n.state_bytes, n.disk_free_bytes].map(bytes),
   ];
-  fill($("nodes"), ["Node", ...["Address", "Zone", "State", "Build"].map(textHeading), "Replicas", "Leads", "Commands a second", "Cores busy", "Memory", "Log", "Data", "Disk free"],
+  const site = n => [n.region, n.zone].filter(Boolean).join(" / ") || "–";
+  fill($("nodes"), ["Node", ...["Address", nodes.some(n => n.region) ? "Region / zone" : "Zone", "State", "Build"].map(textHeading), "Replicas", "Leads", "Commands a second", "Cores busy", "Memory", "Log", "Data", "Disk free"],
     nodes.map(n => [
-      `n${n.id}`, h("td.text", {}, n.addr), h("td.text", {}, n.zone || "–"),
+      `n${n.id}`, h("td.text", {}, n.addr), h("td.text", {}, site(n)),
       h(`td.text.${!n.live ? "bad" : n.note ? "warn" : "good"}`, {}, n.live ? n.note ?? n.state : "down"),
       ...n.live ? figures(n) : [h("td.dim", {colSpan: 9}, n.note)],
     ]), "Looking…");
