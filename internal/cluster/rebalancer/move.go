@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
@@ -21,7 +22,8 @@ type move struct {
 	weight     placement.Weight // likewise
 	to         placement.Copyset
 	transferee keyspace.NodeID
-	optional   bool // only for balance, and so only if the parties' own figures bear it out
+	cause      observe.Event // of the transfer
+	optional   bool          // only for balance, and so only if the parties' own figures bear it out
 	endangered bool
 	scatters   bool // the range is a new piece of a hot one, which its next leader is told
 	parties    []party
@@ -59,7 +61,7 @@ func newMove(w *ledRange, to placement.Copyset) *move {
 
 func newTransfer(w *ledRange, self, transferee keyspace.NodeID) *move {
 	return &move{
-		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee, optional: true,
+		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee, optional: true, cause: observe.TransferForBalance,
 		parties: []party{{node: transferee, role: lead}, {node: self, role: yield}},
 	}
 }
@@ -87,7 +89,7 @@ func (m *move) awaits(p party) bool { return !p.answered && (m.optional || p.rol
 func (m *move) worthwhile(b *placement.Balancer) bool {
 	if m.transferee != 0 {
 		transferee, self := m.parties[0].load, m.parties[1].load
-		return b.WorthTransferring(m.weight, self.Led.Plus(-1, transferee.Led))
+		return b.WorthTransferring(m.weight, self, transferee)
 	}
 	var parties []placement.Party
 	for _, p := range m.parties {
@@ -118,7 +120,9 @@ func (v *mover) answered(from keyspace.NodeID, answer message) {
 	}
 	if !answer.yes {
 		v.abandon(m)
-		v.noteDeclined(m, from)
+		if from == m.transferee {
+			v.leaders.noteDeclined(from)
+		}
 		v.refusedUntil[from] = v.now() + refusalPause
 		return
 	}
