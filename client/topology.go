@@ -58,6 +58,7 @@ func (t *topology) first(ctx context.Context) error {
 		seed, err := seeds.Find(ctx, c.seeds, c.cluster, c.clusterAt)
 		if err == nil {
 			c.cluster = seed.Cluster
+			c.router.SetNear(seed.Near) // the seed that answered first is taken to be in our region
 			err = t.fetchFirst(ctx, seed)
 		}
 		switch {
@@ -117,6 +118,9 @@ func (c *Client) clusterAt(ctx context.Context, addr string) (seeds.Seed, error)
 		seed.Nodes = append(seed.Nodes, n.GetAddress())
 		if n.GetRemoved() {
 			seed.Removed = append(seed.Removed, n.GetAddress())
+		}
+		if n.GetSameRegion() {
+			seed.Near = append(seed.Near, keyspace.NodeID(n.GetId()))
 		}
 	}
 	return seed, err

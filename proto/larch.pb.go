@@ -2921,7 +2921,9 @@ type Node struct {
 	// It has left the cluster for good.
 	Removed bool `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
 	// Of two addresses for one node, the one with the higher epoch is the newer.
-	AddressEpoch  int64 `protobuf:"varint,4,opt,name=address_epoch,json=addressEpoch,proto3" json:"address_epoch,omitempty"`
+	AddressEpoch int64 `protobuf:"varint,4,opt,name=address_epoch,json=addressEpoch,proto3" json:"address_epoch,omitempty"`
+	// The cluster has regions, and this node is in the same one as the node that answers, or is that node.
+	SameRegion    bool `protobuf:"varint,6,opt,name=same_region,json=sameRegion,proto3" json:"same_region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2982,6 +2984,13 @@ func (x *Node) GetAddressEpoch() int64 {
 		return x.AddressEpoch
 	}
 	return 0
+}
+
+func (x *Node) GetSameRegion() bool {
+	if x != nil {
+		return x.SameRegion
+	}
+	return false
 }
 
 // Of two ranges that share a key, the one with the higher epoch is the newer.
@@ -3275,12 +3284,14 @@ const file_larch_proto_rawDesc = "" +
 	"\fid_window_ns\x18\x06 \x01(\x03R\n" +
 	"idWindowNs\x12\x18\n" +
 	"\acluster\x18\a \x01(\x06R\acluster\x12\x14\n" +
-	"\x05ticks\x18\t \x01(\fR\x05ticksJ\x04\b\b\x10\t\"u\n" +
+	"\x05ticks\x18\t \x01(\fR\x05ticksJ\x04\b\b\x10\t\"\x96\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12#\n" +
-	"\raddress_epoch\x18\x04 \x01(\x03R\faddressEpochJ\x04\b\x05\x10\x06\"m\n" +
+	"\raddress_epoch\x18\x04 \x01(\x03R\faddressEpoch\x12\x1f\n" +
+	"\vsame_region\x18\x06 \x01(\bR\n" +
+	"sameRegionJ\x04\b\x05\x10\x06\"m\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

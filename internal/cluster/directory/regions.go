@@ -28,6 +28,9 @@ func (n Node) FailureZone() string {
 	return n.Region + "/" + n.Zone
 }
 
+// SharesRegion reports whether two nodes have regions, and the same one.
+func (n Node) SharesRegion(other Node) bool { return n.Region != "" && n.Region == other.Region }
+
 // recordsRegions reports whether a cluster with that active version does. A build of V10 cannot read an entry that
 // has a region, so a node's region is left out until the upgrade is finalized. The node then announces it.
 func recordsRegions(active formats.Version) bool { return active >= formats.V11 }

@@ -23,9 +23,7 @@ type continent struct {
 
 func newContinent(t *testing.T, seed uint64, nodes int) *continent {
 	c := &continent{clients: map[string]*cluster.Client{}}
-	c.testCluster = customTestCluster(t, seed, acrossRegions, func(cfg *cluster.Config) {
-		cfg.Nodes, cfg.Host.Outliers.SlowAfter = nodes, time.Second
-	})
+	c.testCluster = customTestCluster(t, seed, acrossRegions, func(cfg *cluster.Config) { cfg.Nodes = nodes })
 	c.inform(c.Machines...)
 	for _, region := range c.Config.Regions {
 		c.clients[region] = c.NewClient()
@@ -193,4 +191,17 @@ func TestEveryStoreIsServedWithinThreeSecondsOfLosingARegion(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The distant follower of a busy range always lacks the entries that are on their way to it.
+func TestABusyRangeCanBeHandedToItsFarthestFollower(t *testing.T) {
+	t.Parallel()
+	c := newContinent(t, 1, 3)
+	id, east, west := c.RangeOf("0").ID, c.home(0), c.home(2)
+	c.After(time.Second, func() { east.Do(func(m *core.Member) { m.Host.Transfer(id, west.ID) }) })
+	took := c.trade(600, 2*time.Second, command.StockAdd)[0]
+	if leader, _ := c.Leader(id); leader != west || took[len(took)-1] > 750*time.Millisecond {
+		t.Errorf("%v leads, and a write took %v", leader, took[len(took)-1])
+	}
+	t.Log(took[len(took)-1])
 }

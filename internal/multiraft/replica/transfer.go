@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 	"github.com/larchkv/larch/internal/base/observe"
 )
 
@@ -15,6 +16,9 @@ const (
 	slowTransferLimit = time.Second
 	// abdicateAfter is how long a leader whose disk has stalled may get nothing applied, and find no transferee.
 	abdicateAfter = 3 * time.Second
+	// transferTrips of the transferee's round trips are added to those limits: one for the entries that are in flight,
+	// one for the last entry, and one to spare.
+	transferTrips = 3
 )
 
 // transfer is a leader's attempt to pass its leadership on. Writes wait meanwhile, and are then redirected.
@@ -41,7 +45,7 @@ func (l *leadership) transferring() bool { return l.transfer.to != 0 }
 func (l *leadership) eligible(f *follower) bool {
 	r, n := l.r, l.r.host.Neighbour(f.Node)
 	// Writes will wait for the transferee, so it must be no further behind than what is in flight.
-	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.catchUp.busy(r.now)
+	abreast := f.match+2*(maxUncommitted+spareEntries(f.roundTrip)) >= r.log.Commit && !f.catchUp.busy(r.now)
 	isNear := l.current(f) && abreast || l.isBeingReplaced() && l.keepsUp(f)
 	// On a disk that stalls on and off its election would take seconds, and it would soon pass the leadership back.
 	steady := r.now >= n.SteadyAt || r.host.Health().Leaving
@@ -111,6 +115,9 @@ func (l *leadership) advanceTransfer() {
 		l.seekTransferee()
 	}
 	f := l.follower(t.to)
+	if f != nil {
+		limit = roundtrip.Wait{Near: limit, Trips: transferTrips}.At(f.roundTrip)
+	}
 	// The last entry waits for the sync that is under way, and then for its own. To flee a stall for a disk as slow is worth that only if it lasts.
 	switch {
 	case f == nil:

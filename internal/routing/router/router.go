@@ -14,6 +14,7 @@ package router
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,6 +110,14 @@ func (r *Router) SetNodes(ids []keyspace.NodeID) {
 	r.mu.Lock()
 	defer r.unlock()
 	r.nodes.all = append(r.nodes.all[:0], ids...)
+}
+
+// SetNear names the nodes of this process's region. A range that is learnt afterwards is first asked for at its voter
+// among those. That one leads if the range is at home here, and otherwise names the leader at no cost in distance.
+func (r *Router) SetNear(ids []keyspace.NodeID) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.table.near = slices.Clone(ids)
 }
 
 // SetAdmission has a node's Router refuse new calls while the node is overloaded, be it only by routing them.

@@ -624,3 +624,11 @@ func TestLargeWritesGoAFewAtATime(t *testing.T) {
 		t.Errorf("%d were answered", done)
 	}
 }
+
+func TestANewRangeIsFirstAskedForInItsCallersRegion(t *testing.T) {
+	w := newWorld(router.Config{}, func(node keyspace.NodeID, c *command.Call) { led(2, node, c) })
+	w.SetNear([]keyspace.NodeID{6, 9})
+	w.Learn(span(3, 2, "m", "", 4, 2, 6))
+	w.submit("store", command.Get).want(t, command.Done)
+	w.wantPath(t, 6, 2)
+}

@@ -90,6 +90,7 @@ func (t *target) passOver(node keyspace.NodeID) {
 type table struct {
 	ranges    keyspace.Map[*target]
 	directory *target
+	near      []keyspace.NodeID // see Router.SetNear
 
 	// index is a copy of ranges that is quick to search, and needs no lock. Wherever it is out of date, it gives nil
 	// or a target that is superseded. It is made anew once such misses have cost about as much as that does.
@@ -155,7 +156,7 @@ func (t *table) find(q *command.Request) *target {
 func (t *table) learn(d *keyspace.Descriptor) {
 	if d.IsDirectory() {
 		if t.directory == nil || t.directory.Epoch < d.Epoch {
-			t.directory = succeed(t.directory, d)
+			t.directory = t.succeed(t.directory, d)
 		}
 		return
 	}
@@ -176,19 +177,25 @@ func (t *table) learn(d *keyspace.Descriptor) {
 		}
 	}
 	t.changed = true
-	t.ranges.Put(d.Span, succeed(before, d))
+	t.ranges.Put(d.Span, t.succeed(before, d))
 	for _, p := range newer {
 		t.ranges.Put(p.Span, p.to)
 	}
 }
 
 // succeed makes the target for d. A leader usually outlasts a split or a change of members.
-func succeed(before *target, d *keyspace.Descriptor) *target {
+func (t *table) succeed(before *target, d *keyspace.Descriptor) *target {
 	to := &target{Descriptor: d}
 	if before != nil {
 		to.leader = before.leader
 	}
-	if !to.has(to.leader) {
+	if to.has(to.leader) {
+		return to
+	}
+	isNearVoter := func(m keyspace.Member) bool { return !m.Learner && slices.Contains(t.near, m.Node) }
+	if i := slices.IndexFunc(d.Members, isNearVoter); i >= 0 {
+		to.leader = d.Members[i].Node
+	} else {
 		to.passOver(to.leader)
 	}
 	return to

@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
 // Silent seeds have so long to contradict an answer: grace once most seeds have given it, and patience until then.
@@ -36,10 +38,11 @@ func ParseCluster(text string) (uint64, error) {
 type Seed struct {
 	Addr    string
 	Cluster uint64
-	Nodes   []string // the addresses of the cluster's nodes, be they dead or removed
-	Removed []string // those of the removed ones, for a caller that needs them
-	New     bool     // it has yet to join a cluster, and counts as no seed
-	Expects bool     // the asker is a node, and its own address is among those: that counts as one more seed of the cluster's
+	Nodes   []string          // the addresses of the cluster's nodes, be they dead or removed
+	Removed []string          // those of the removed ones, for a caller that needs them
+	Near    []keyspace.NodeID // the ids of the nodes in its region, likewise
+	New     bool              // it has yet to join a cluster, and counts as no seed
+	Expects bool              // the asker is a node, and its own address is among those: that counts as one more seed of the cluster's
 }
 
 // Find asks every host of addrs, of which there must be some, which cluster they belong to. It returns

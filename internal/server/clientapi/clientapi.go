@@ -192,10 +192,13 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	givenUp := in.GetSince() < math.MaxInt64 && keyspace.GenerationOf(in.GetSince()) > keyspace.GenerationOf(a.Directory.Version())
 	if !out.More && !givenUp {
 		// A node that has just been bootstrapped, or has just moved, is known before its record has a version.
-		for _, n := range a.Directory.Fleet().Nodes {
+		fleet := a.Directory.Fleet()
+		self, _ := fleet.Node(a.ID)
+		for _, n := range fleet.Nodes {
 			addr, epoch := a.Directory.Address(n.ID)
 			out.Nodes = append(out.Nodes, &larchpb.Node{
 				Id: uint32(n.ID), Address: addr, AddressEpoch: epoch, Removed: n.State == directory.Removed,
+				SameRegion: n.SharesRegion(self),
 			})
 		}
 	}

@@ -43,13 +43,18 @@ func (m *Member) learnNodes() {
 		return
 	}
 	m.routed = fleet
-	var ids []keyspace.NodeID
+	self, _ := fleet.Node(m.Node)
+	var ids, near []keyspace.NodeID
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
 			ids = append(ids, n.ID)
 		}
+		if n.SharesRegion(self) {
+			near = append(near, n.ID)
+		}
 	}
 	m.Router.SetNodes(ids)
+	m.Router.SetNear(near)
 }
 
 // address is known of a removed node too, which may be the one that is waiting to hear of its removal.
@@ -84,7 +89,7 @@ func (m *Member) compatriots() (nodes []keyspace.NodeID) {
 	fleet := m.Directory.Fleet()
 	self, _ := fleet.Node(m.Node)
 	for _, n := range fleet.Nodes {
-		if self.Region != "" && n.Region == self.Region && n.ID != m.Node && n.InService() {
+		if n.SharesRegion(self) && n.ID != m.Node && n.InService() {
 			nodes = append(nodes, n.ID)
 		}
 	}
