@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -62,7 +63,8 @@ func (d *detector) judgeNeighbours(now time.Duration, links []*link) {
 		return
 	}
 	for i, h := range judged {
-		harmless := d.SlowAfter + distances[i] // a lost packet holds up those behind it for a further round trip
+		// TCP takes up to two round trips to repeat a dropped packet, which holds up all the probes behind it.
+		harmless := roundtrip.Wait{Near: d.SlowAfter, Trips: 2}.At(distances[i])
 		h.verdict = verdict{
 			given: true, distant: answers[i].floor > harmless,
 			answers: timesOthers(i, answers, harmless), syncs: timesOthers(i, syncs, diskAllowance*d.SlowAfter),
