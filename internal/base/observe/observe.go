@@ -79,6 +79,7 @@ const (
 // Snapshots.
 const (
 	SnapshotSent        Event = "snapshot-sent"
+	SnapshotResumed     Event = "snapshot-resumed"    // it goes on from a chunk that was lost
 	SnapshotOverlapped  Event = "snapshot-overlapped" // refused: another replica here still covers its keys
 	SnapshotOverApplies Event = "snapshot-over-applies"
 	SnapshotNarrowed    Event = "snapshot-narrowed"    // it skipped a split
@@ -152,6 +153,8 @@ type Observer interface {
 	Event(Event, keyspace.RangeID)
 	// Took reports a duration. The busiest stages report only a sample.
 	Took(Stage, time.Duration)
+	// SlowEntry reports an entry whose oldest write has been on its leader for SlowAfter or longer.
+	SlowEntry(SlowEntry)
 }
 
 // Nobody is the Observer of an unwatched node.
@@ -162,3 +165,6 @@ func (Nobody) Event(Event, keyspace.RangeID) {}
 
 // Took does nothing.
 func (Nobody) Took(Stage, time.Duration) {}
+
+// SlowEntry does nothing.
+func (Nobody) SlowEntry(SlowEntry) {}
