@@ -118,8 +118,8 @@ type Rebalancer struct {
 	nodePool  nodePool
 	receiver  receiver
 	mover     mover
-	leaders   leaders
 	surveyor  surveyor
+	leaders   leaders
 	splitter  splitter
 	merger    merger
 	verifier  verifier
@@ -134,8 +134,8 @@ func New(cfg Config) *Rebalancer {
 	s.nodePool = nodePool{Rebalancer: s, probed: map[keyspace.NodeID]probed{}}
 	s.receiver = receiver{Rebalancer: s, promises: map[keyspace.RangeID]promise{}}
 	s.mover = mover{Rebalancer: s, refusedUntil: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
-	s.leaders = leaders{Rebalancer: s, decliningUntil: map[keyspace.NodeID]time.Duration{}}
 	s.surveyor.Rebalancer = s
+	s.leaders = leaders{Rebalancer: s, decliningUntil: map[keyspace.NodeID]time.Duration{}}
 	s.splitter = splitter{Rebalancer: s, pieces: map[keyspace.RangeID]piece{}}
 	s.merger = merger{Rebalancer: s, pairs: map[keyspace.RangeID]*pair{}}
 	s.verifier = verifier{Rebalancer: s}
