@@ -16,8 +16,8 @@ import (
 // RulesChanged is counted beside the nodes' own events, when larch rule set or larch rule remove has succeeded.
 const RulesChanged observe.Event = "rules-changed"
 
-// setsRules reports whether a seed's operators set and remove rules.
-func setsRules(seed uint64) bool { return seed%11 < 4 }
+// setsRules reports whether a seed's operators set and remove rules. Most of those with regions do.
+func setsRules(seed uint64) bool { return seed%11 < 4 || seed%13 == 0 }
 
 // rulePrefixes make groups of the workload's keys, which are k00, k01 and so on. Some groups lie inside others.
 var rulePrefixes = []string{"k", "k0", "k1", "k2", "k07", "k12", "*/"}
@@ -33,8 +33,11 @@ func (r *run) changeRule() {
 		fleet := m.Directory.Fleet()
 		next, verb := fleet.Rules.Without(prefix), "remove"
 		if _, found := fleet.Rules.Find(prefix); !found {
-			next, _ = next.With(keyrules.Rule{Prefix: prefix, Together: true}) // it is valid
+			next, _ = next.With(keyrules.Rule{Prefix: prefix, Together: true, Placement: r.drawPlacement()}) // it is valid
 			verb = "set"
+		}
+		if fleet.CheckRuleChange(next, prefix) != nil {
+			return
 		}
 		trace := r.traceOutcome("%s the rule for %s", verb, prefix)
 		m.Directory.SetRules(fleet.RulesVersion, next, func(err error) {
@@ -43,6 +46,17 @@ func (r *run) changeRule() {
 			}
 		})
 	})
+}
+
+// drawPlacement draws nothing in a run without regions.
+func (r *run) drawPlacement() (p keyrules.Placement) {
+	if regions := r.Config.Regions; len(regions) > 0 {
+		for _, i := range r.Perm(len(regions))[:r.IntN(len(regions))] {
+			p.Home = append(p.Home, regions[i])
+		}
+		p.Survive = world.Pick(r.World, keyrules.SurviveDefault, keyrules.SurviveRegion)
+	}
+	return p
 }
 
 // requireRulesFollowed waits until every node has the same rules, every leader says that its ranges follow them, and no
@@ -75,6 +89,9 @@ func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
 	}
 	// The rest does not rely on the leader's judgement. Where no rule's prefix begins or ends, a group goes on.
 	rules := leader.Member().Directory.Fleet().Rules
+	if homes := rules.Of(d.Span).Home; len(homes) > 0 && leader.Region() != homes[0] {
+		return fmt.Errorf("%v is led by %v, and its homes are %v", d, leader, homes)
+	}
 	group := rules.At(d.Start).Group
 	endsAMatch := strings.HasSuffix(d.Start, "0") && rules.At(strings.TrimSuffix(d.Start, "0")+"/").Group != group
 	if endsAMatch || slices.ContainsFunc(rules.Rules(), func(rule keyrules.Rule) bool {
