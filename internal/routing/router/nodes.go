@@ -122,12 +122,21 @@ func (r *Router) probe(w *work, n *node) {
 	if now := r.now(w); now >= n.probeAt {
 		n.probeAt = now + probePeriod
 		probe := new(attempt).prepare(r)
-		probe.node, probe.sent, probe.Key = n, now, "\x00"
+		probe.node, probe.sent, probe.Key = n, now, n.probeKey()
 		n.window.open++
 		n.ask(now)
 		probe.Commands = append(probe.Commands, command.Command{Op: command.Exists})
 		w.send(n.id, &probe.Call)
 	}
+}
+
+// probeKey is empty for a node that is only silent, which then refuses the probe at once. A real read could wait for its
+// range's election, and the node would seem dead. One that is avoided must show that it would take a real command.
+func (n *node) probeKey() string {
+	if n.avoided {
+		return "\x00"
+	}
+	return ""
 }
 
 // anyNode draws a usable node. It prefers one that is no known member of the range, since those are asked anyway.
