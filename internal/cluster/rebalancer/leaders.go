@@ -31,6 +31,8 @@ type leaders struct {
 	decliningUntil map[keyspace.NodeID]time.Duration
 }
 
+func (l *leaders) hasCallers() bool { return l.receiver.current.Led[placement.Rate] >= servedRate }
+
 // transfersPerRound is for a node that leads so many ranges.
 func (l *leaders) transfersPerRound(ranges int) int {
 	if l.receiver.current.Led[placement.Rate] >= busyRate {
@@ -42,6 +44,9 @@ func (l *leaders) transfersPerRound(ranges int) int {
 // round begins the transfers that come before balance.
 func (l *leaders) round(led []*ledRange) {
 	l.spareDeclining()
+	if l.cfg.Host.Stats().Leaving {
+		return
+	}
 	isSteady := func(id keyspace.NodeID) bool { return l.nodePool.wellFor(id) >= homeSteadyTime }
 	left := l.transfersPerRound(len(led))
 	for _, w := range led {

@@ -32,11 +32,12 @@ type ledRange struct {
 	scatterUntil time.Duration // it is a new piece of a hot range
 	published    uint64        // an epoch that the directory is known to have
 
-	move        *move   // under way
-	splitting   bool    // being measured or split
-	splitBytes  float64 // what counts toward the split size
-	diskBytes   float64 // what a copy of it counts against the budgets of moves
-	indivisible float64 // a size at which it was found to have no middle
+	move         *move   // under way
+	isHandedOver bool    // an heir has been chosen for it, since this node is stopping
+	splitting    bool    // being measured or split
+	splitBytes   float64 // what counts toward the split size
+	diskBytes    float64 // what a copy of it counts against the budgets of moves
+	indivisible  float64 // a size at which it was found to have no middle
 }
 
 // trackLed brings ledRanges up to date, and returns them in order of id.

@@ -30,6 +30,7 @@ type move struct {
 	parties    []party
 	copies     int // the parties that take a replica
 	agreed     bool
+	isOrdered  bool // the host has been told to make the transfer
 
 	began, offered, stepped time.Duration
 	waited                  time.Duration // before began, for its transferee to prepare

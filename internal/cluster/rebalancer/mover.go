@@ -230,6 +230,10 @@ func (v *mover) advance(m *move) {
 		return
 	}
 	status, ok := v.cfg.Host.Replica(w.ID)
+	if !status.Leading && m.isOrdered {
+		v.finish(m)
+		return
+	}
 	if !ok || !status.Leading {
 		v.abandon(m)
 		return
@@ -246,6 +250,11 @@ func (v *mover) advance(m *move) {
 		v.finish(m)
 	case next.Verb == placement.Stuck, unasked, v.now()-m.stepped > stepTimeout+seconds(w.bytes()/stepBytesPerSec):
 		v.abandon(m)
+	case m.cause == observe.TransferForStop: // the heir may not be abreast just now, and there is no later round to wait for
+		if v.cfg.Host.Transfer(w.ID, next.Node); !m.isOrdered {
+			m.isOrdered = true
+			v.cfg.Observer.Event(m.cause, w.ID)
+		}
 	case next.Verb == placement.TransferLeader:
 		if m.transferee == 0 {
 			v.send(next.Node, message{kind: finishMove, rangeID: w.ID, yes: m.scatters, weight: m.weight})

@@ -156,7 +156,8 @@ func (r *receiver) consider(from keyspace.NodeID, o message) message {
 	if o.role == take && (!r.open() || !r.fitsBudget(o.diskBytes(), o.yes)) {
 		return answer
 	}
-	if o.role == lead && (!r.open() || h.Hampered() || h.ApplyBacklogBytes > behindBytes) {
+	isBehind := h.ApplyBacklogBytes > behindBytes && !r.isStopping(from)
+	if o.role == lead && (!r.open() || h.Hampered() || isBehind) {
 		return answer
 	}
 	p := promise{role: o.role, leads: o.leads, weight: o.weight, until: r.now() + restTime, isPaid: o.role == lead && r.isForBalance(from, o)}

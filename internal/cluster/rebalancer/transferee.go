@@ -26,7 +26,7 @@ func (r *receiver) answerOffer(from keyspace.NodeID, o message) message {
 	}
 	answer := message{kind: consent, rangeID: o.rangeID, role: lead}
 	switch p, isRepeat := r.promises[o.rangeID]; {
-	case r.cfg.Host.Stats().Shedding: // its load counts only what it admits, so it seems to have the least
+	case r.cfg.Host.Stats().Shedding && !r.isStopping(from): // its load counts only what it admits, so it seems to have the least
 		r.forget(o.rangeID)
 	case isRepeat && p.role == lead:
 		p.until = r.now() + restTime
@@ -42,9 +42,12 @@ func (r *receiver) answerOffer(from keyspace.NodeID, o message) message {
 	return answer
 }
 
+// isStopping reports whether a neighbour must be rid of its leaderships, so that being busy is no reason to decline one.
+func (r *receiver) isStopping(id keyspace.NodeID) bool { return r.cfg.Liveness.Get(id).Leaving }
+
 // isForBalance reports whether a leadership is offered only for the sake of balance, and so must be paid for.
 func (r *receiver) isForBalance(from keyspace.NodeID, o message) bool {
-	if isScattered := o.yes; isScattered || r.cfg.Liveness.Get(from).Leaving {
+	if isScattered := o.yes; isScattered || r.isStopping(from) {
 		return false
 	}
 	status, isHeld := r.cfg.Host.Replica(o.rangeID)

@@ -29,7 +29,7 @@ var _ = register([]bug{
 	{name: "better-log-awaits-its-turn", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/election.go", "else if e.isOnlyOneToWin()", "else if false"},
 	}},
-	{name: "stopping-node-transfers-all-at-once", unit: "multiraft/replica", edits: []edit{
-		{"multiraft/replica/transfer.go", "return r.now < r.election.leaveAt", "return false"},
+	{name: "stopping-node-transfers-all-at-once", unit: "cluster/rebalancer", edits: []edit{
+		{"cluster/rebalancer/handover.go", "perStep = 1 + perStep/handOverSteps", ""},
 	}},
 })

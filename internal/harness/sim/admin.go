@@ -68,6 +68,7 @@ func (r *run) changeMember() {
 		case ok:
 			change = keyspace.Change{Step: keyspace.EnterJoint, Voters: r.anyVoters(d)}
 		}
+		r.NoteChangeByHand(d)
 		m.Host.Change(d.ID, d.Epoch, change, r.traceOutcome("%v: %+v", d, change))
 	})
 }

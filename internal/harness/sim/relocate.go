@@ -119,6 +119,7 @@ func (r *run) change(d *keyspace.Descriptor, step keyspace.Step, m *cluster.Mach
 
 func (r *run) propose(d *keyspace.Descriptor, change keyspace.Change) {
 	r.atLeader(d.ID, func(leader *core.Member, _ *keyspace.Descriptor) {
+		r.NoteChangeByHand(d)
 		leader.Host.Change(d.ID, d.Epoch, change, r.traceOutcome("%v: %+v", d, change))
 	})
 }

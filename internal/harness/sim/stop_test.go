@@ -38,7 +38,8 @@ func slowestWrites(w *testCluster, sync time.Duration) (before, during time.Dura
 func TestAPlannedStopOnSlowDisksLeavesWritesWithinTheirDeadlines(t *testing.T) {
 	t.Parallel()
 	const stockDeadline = 2500 * time.Millisecond
-	for sync, deadline := range map[time.Duration]time.Duration{150 * time.Millisecond: incrDeadline, 300 * time.Millisecond: stockDeadline} {
+	const ms = time.Millisecond
+	for sync, deadline := range map[time.Duration]time.Duration{150 * ms: incrDeadline, 300 * ms: stockDeadline, 400 * ms: stockDeadline} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprint(sync, seed), func(t *testing.T) {
 				before, during := slowestWrites(newTestCluster(t, seed), sync)
@@ -96,10 +97,10 @@ func TestAPlannedStopAmongFiveSlowReplicasLeavesAnIncrWithinItsDeadline(t *testi
 	knownissue.Expect(t, "slow-sync-stop-gives-unknown", late)
 }
 
-// Each of three nodes is at four fifths of what it can serve.
+// Each of three nodes is at three fifths of what it can serve, so that two have a tenth to spare.
 func TestAPlannedStopOfABusyNodeRefusesNothing(t *testing.T) {
 	t.Parallel()
-	const perMilli = 36
+	const perMilli = 27
 	w, first := strained(t)
 	for i, d := range w.Ranges() {
 		to := w.Machines[i%len(w.Machines)]
@@ -115,9 +116,7 @@ func TestAPlannedStopOfABusyNodeRefusesNothing(t *testing.T) {
 		t.Fatalf("%d reads are refused without any stop", before.refused)
 	}
 	first.Do(func(m *core.Member) { m.Leave(first.Kill) })
-	var refusals error
-	if during, _ := w.offer(perMilli, 3*time.Second); during.refused > 0 {
-		refusals = fmt.Errorf("%d reads were refused", during.refused)
+	if during, _ := w.offer(perMilli, 5*time.Second); during.refused+during.unknown > 0 || first.Process() != nil {
+		t.Errorf("%d reads were refused and %d unanswered, or the node still runs", during.refused, during.unknown)
 	}
-	knownissue.Expect(t, "busy-stop-refuses", refusals)
 }

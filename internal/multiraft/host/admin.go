@@ -86,13 +86,26 @@ func (h *Host) Transfer(id keyspace.RangeID, to keyspace.NodeID) {
 }
 
 // Leave transfers every leadership, takes no more, and calls done when none is left or time is up.
-func (h *Host) Leave(done func()) {
-	const patience, period = 3 * time.Second, 20 * time.Millisecond
+//
+// First handOver has its turn, which chooses and prepares the next leaders, and says when it has ended. What is still
+// led here then goes to any follower that can take it.
+func (h *Host) Leave(handOver func(ended func()), done func()) {
+	const patience, leastPatience = 3 * time.Second, time.Second
+	began := h.cfg.Runtime.Now()
+	h.health.handingOver.Store(true)
 	h.health.leaving.Store(true)
+	handOver(func() {
+		h.health.handingOver.Store(false)
+		h.shedLeaderships(max(began+patience, h.cfg.Runtime.Now()+leastPatience), done)
+	})
+}
+
+func (h *Host) shedLeaderships(deadline time.Duration, done func()) {
+	const period = 20 * time.Millisecond
 	// A successor needs our vote, and our last writes their answers. On slow disks that takes a while.
 	const successionSyncs, longestSuccession = 4, 2 * time.Second
 	succession := min(successionSyncs*h.cfg.Store.Log.LastWrite(), longestSuccession)
-	deadline := h.cfg.Runtime.Now() + patience + succession
+	deadline += succession
 	var check func()
 	check = func() {
 		if h.counts.leaders.Load() == 0 || h.cfg.Runtime.Now() > deadline {

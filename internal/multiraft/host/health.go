@@ -45,6 +45,9 @@ func (g *group) Health() health.State { return g.host.Health() }
 // HomeRank implements replica.Host.
 func (g *group) HomeRank(node keyspace.NodeID) int { return g.host.cfg.HomeRank(g.desc.Load(), node) }
 
+// IsHandingOver implements replica.Host.
+func (g *group) IsHandingOver() bool { return g.host.health.handingOver.Load() }
+
 // LastSync implements replica.Host.
 func (g *group) LastSync() time.Duration { return g.host.cfg.Store.Log.LastWrite() }
 
@@ -55,6 +58,7 @@ func (h *Host) Commands() uint64 { return h.counts.commands() }
 type localHealth struct {
 	host                       *Host
 	leaving, stalled, deadLink atomic.Bool
+	handingOver                atomic.Bool // see Leave
 	slowSync                   atomic.Int64
 
 	// These belong to look.

@@ -49,7 +49,6 @@ type election struct {
 	campaignAt   time.Duration // without one
 	backoff      time.Duration
 	leaderlessAt time.Duration
-	leaveAt      time.Duration // our turn to give up the leadership, once the node is stopping
 	// Raft ignores a leader's MsgTimeoutNow while a change of members is
 	// still to be applied, so we repeat it for as long as that leader waits.
 	transferTerm  uint64

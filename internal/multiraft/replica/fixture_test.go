@@ -329,3 +329,5 @@ func (n *node) Reroute([]*command.Call)      {}
 func (n *node) StepBy(time.Duration)         {}
 
 func (n *node) HomeRank(keyspace.NodeID) int { return 0 }
+
+func (n *node) IsHandingOver() bool { return false }

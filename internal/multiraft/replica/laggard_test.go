@@ -67,22 +67,6 @@ func TestAFollowerThatAwaitsItsTurnToRejoinDoesNotKeepTheLeaderOffItsFastPath(t 
 	g.requireCaughtUp(laggard)
 }
 
-func TestAStoppingLeaderAwaitsItsTurnOnlyWhileItIsBusy(t *testing.T) {
-	busy, idle := newGroup(t, Settings{}, 3, 0), newGroup(t, Settings{}, 3, 0)
-	idle.nodes[0].leaving = true
-	if idle.run(50 * time.Millisecond); idle.nodes[0].leadership != nil {
-		t.Error("an idle leader stayed")
-	}
-	leader := busy.nodes[0]
-	busy.fastShare(100 * time.Millisecond)
-	leader.leaving = true
-	busy.fastShare(leader.turnWithin(leaveSpread) - 20*time.Millisecond) // which requires that it serves
-	leader.submitWrite()
-	if busy.run(70 * time.Millisecond); leader.leadership != nil {
-		t.Error("a busy leader stayed beyond its turn")
-	}
-}
-
 func TestTheFollowerWithTheBetterLogIsElectedWithoutAwaitingItsTurn(t *testing.T) {
 	for _, behind := range []int{1, 2} {
 		g := newGroup(t, Settings{}, 3, 0)

@@ -38,6 +38,8 @@ type Host interface {
 	HomeRank(keyspace.NodeID) int
 	// Health is this node's.
 	Health() health.State
+	// IsHandingOver reports whether the node is stopping, and is still choosing and preparing its ranges' next leaders.
+	IsHandingOver() bool
 	// LastSync is how long the last write of this node's log took, with its sync.
 	LastSync() time.Duration
 	// HistoryWindow is for how many whole seconds the range should keep its changes.

@@ -6,15 +6,13 @@ import (
 )
 
 // At an election, a busy range goes through raft, its new leader executes any entries that it still holds, and its
-// callers wait. Hundreds of elections at once overload the nodes. So those that a node causes by choice take turns.
+// callers wait. Hundreds of elections at once overload the nodes. So those that a reboot causes take turns.
 
 const (
 	// busyElectionCost is how many times as long as Settings.RejoinSpread allows an election needs in a busy range.
 	busyElectionCost = 8
 	// maxRejoinSpread is the longest that a node which has rebooted takes for that reason.
 	maxRejoinSpread = 4 * time.Second
-	// leaveSpread is the time that a stopping node takes. It is half of the time that the node waits for its transfers.
-	leaveSpread = 1500 * time.Millisecond
 )
 
 // busySpread returns the time that elections in all of the node's ranges need if those are busy, up to a limit.

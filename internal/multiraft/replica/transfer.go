@@ -6,8 +6,8 @@ import (
 
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/base/roundtrip"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 )
 
 const (
@@ -81,7 +81,7 @@ func (l *leadership) beginTransfer(f *follower) {
 // home. Among equals, the order differs from range to range.
 func (l *leadership) seekTransferee() {
 	r, own := l.r, l.r.host.Health()
-	if !own.Ailing() || own.Leaving && !own.Stalled && l.awaitsTurnToLeave() {
+	if !own.Ailing() || !own.Stalled && r.host.IsHandingOver() {
 		return
 	}
 	var best *follower
@@ -116,13 +116,6 @@ func (l *leadership) isHealthier(f *follower, own health.State) bool {
 		return false
 	}
 	return own.DeadLink && !n.DeadLink || own.Slow != "" && !n.Hampered()
-}
-
-// awaitsTurnToLeave reports whether a leader whose node is stopping should lead a little longer. An idle one never does.
-func (l *leadership) awaitsTurnToLeave() bool {
-	r := l.r
-	r.election.leaveAt = cmp.Or(r.election.leaveAt, r.now+r.turnWithin(leaveSpread))
-	return r.now < r.election.leaveAt && !l.quiesced()
 }
 
 // advanceTransfer carries a transfer forward, and starts one if this node should not lead.

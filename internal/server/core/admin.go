@@ -46,4 +46,4 @@ func (m *Member) SetStateIf(guard directory.Guard, node keyspace.NodeID, state d
 }
 
 // Leave transfers the node's leaderships, ahead of a shutdown.
-func (m *Member) Leave(done func()) { m.Host.Leave(done) }
+func (m *Member) Leave(done func()) { m.Host.Leave(m.rebalancer.HandOver, done) }

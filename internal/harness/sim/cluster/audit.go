@@ -23,6 +23,7 @@ type audit struct {
 	leaders     map[numbered]winner               // by term
 	newest      map[keyspace.RangeID]*keyspace.Descriptor
 	rules       map[int64]keyrules.Set // by version
+	byHand      map[numbered]bool      // by epoch; see NoteChangeByHand
 	due         map[*Machine]bool
 	forgiven    []*Machine // were down at Forgive, and may have replicas of the past that was lost
 }
@@ -49,6 +50,7 @@ func (a *audit) start(c *Cluster) {
 		c: c, descriptors: map[numbered]*keyspace.Descriptor{},
 		entryTerms: map[numbered]uint64{}, leaders: map[numbered]winner{},
 		newest: map[keyspace.RangeID]*keyspace.Descriptor{}, due: map[*Machine]bool{}, rules: map[int64]keyrules.Set{},
+		byHand: map[numbered]bool{},
 	}
 	var round func()
 	round = func() {

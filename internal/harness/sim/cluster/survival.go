@@ -19,11 +19,19 @@ func (a *audit) noteRules(m *Machine) {
 	}
 }
 
+// NoteChangeByHand tells the audit that a test, which heeds no region, proposes to change a descriptor's members.
+func (c *Cluster) NoteChangeByHand(d *keyspace.Descriptor) {
+	c.audit.byHand[numberIn(d, d.Epoch)] = true
+}
+
 // checkSurvival is told of each new descriptor. If its range's last one survived what the range had to, so must this.
 func (a *audit) checkSurvival(m *Machine, d *keyspace.Descriptor) {
 	before := a.newest[d.ID]
 	if before == nil || before.Epoch > d.Epoch || keyspace.GenerationOf(before.Epoch) != keyspace.GenerationOf(d.Epoch) {
 		return // larch recover keeps whatever replicas there are
+	}
+	if before.Epoch+1 < d.Epoch || a.byHand[numberIn(before, before.Epoch)] {
+		return // the step was not the cluster's own, or may not have been
 	}
 	if a.placesByRegion(m) && a.isSafe(before) && !a.isSafe(d) {
 		a.c.Failf("%v has %v, which the loss of one region or zone would stop; before that it was %v", m, d, before)
