@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -41,6 +42,12 @@ func (h *Host) Health() health.State {
 // Health implements replica.Host.
 func (g *group) Health() health.State { return g.host.Health() }
 
+// HomeRank implements replica.Host.
+func (g *group) HomeRank(node keyspace.NodeID) int { return g.host.cfg.HomeRank(g.desc.Load(), node) }
+
+// IsHandingOver implements replica.Host.
+func (g *group) IsHandingOver() bool { return g.host.health.handingOver.Load() }
+
 // LastSync implements replica.Host.
 func (g *group) LastSync() time.Duration { return g.host.cfg.Store.Log.LastWrite() }
 
@@ -51,6 +58,7 @@ func (h *Host) Commands() uint64 { return h.counts.commands() }
 type localHealth struct {
 	host                       *Host
 	leaving, stalled, deadLink atomic.Bool
+	handingOver                atomic.Bool // see Leave
 	slowSync                   atomic.Int64
 
 	// These belong to look.

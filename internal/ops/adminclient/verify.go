@@ -31,7 +31,7 @@ type Verification struct {
 	Replicas int       `json:"replicas"` // whose checksums were compared
 	Problems []Trouble `json:"problems"`
 
-	CartLines int64 `json:"cart_lines"` // that were compared with their carts' records
+	CartLines int64 `json:"cart_lines"` // that are stored apart from their carts' records, and were compared with those
 	// LostCarts is as in CartAudit. Their lines agree with their records, so they are no Problems.
 	LostCarts map[string][]string `json:"lost_carts,omitempty"`
 }
@@ -189,6 +189,8 @@ func (all findings) record(asked *adminpb.Range, v *adminpb.Verdict) {
 		f.differ = true
 		f.why = fmt.Sprintf("%s at index %d between the rows and the writes that made them: "+
 			"a row was damaged, and no replica has a sound copy", ChecksumsDiffer, v.Index)
+	} else if v.Unexplained { // which is tried again, since a restore leaves some carts to be put in order
+		f.why = fmt.Sprintf("at index %d its keys hold other units for carts than its carts' records say", v.Index)
 	} else if len(missing) > 0 {
 		f.why = "no checksum from " + names(missing)
 	}

@@ -2729,7 +2729,8 @@ func (x *SplitRequest) GetEpochs() []uint64 {
 
 type SplitReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Errors        []string               `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"` // one for each key; empty for a success
+	Errors        []string               `protobuf:"bytes,1,rep,name=errors,proto3" json:"errors,omitempty"`        // one for each key; empty for a success
+	Preparing     bool                   `protobuf:"varint,2,opt,name=preparing,proto3" json:"preparing,omitempty"` // a range is readying its carts for a split, so asking again will get further
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2769,6 +2770,13 @@ func (x *SplitReply) GetErrors() []string {
 		return x.Errors
 	}
 	return nil
+}
+
+func (x *SplitReply) GetPreparing() bool {
+	if x != nil {
+		return x.Preparing
+	}
+	return false
 }
 
 type CartAuditRequest struct {
@@ -3155,6 +3163,7 @@ type Verdict struct {
 	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Sums          map[uint32]uint64      `protobuf:"bytes,4,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // by node
 	Unbalanced    bool                   `protobuf:"varint,5,opt,name=unbalanced,proto3" json:"unbalanced,omitempty"`                                                                 // a majority agree on rows that the log did not make
+	Unexplained   bool                   `protobuf:"varint,60,opt,name=unexplained,proto3" json:"unexplained,omitempty"`                                                              // they agree on rows that hold other units for carts than the range's records say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3220,6 +3229,13 @@ func (x *Verdict) GetSums() map[uint32]uint64 {
 func (x *Verdict) GetUnbalanced() bool {
 	if x != nil {
 		return x.Unbalanced
+	}
+	return false
+}
+
+func (x *Verdict) GetUnexplained() bool {
+	if x != nil {
+		return x.Unexplained
 	}
 	return false
 }
@@ -4460,10 +4476,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\x04R\x05count\":\n" +
 	"\fSplitRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\"$\n" +
+	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\"B\n" +
 	"\n" +
 	"SplitReply\x12\x16\n" +
-	"\x06errors\x18\x01 \x03(\tR\x06errors\"o\n" +
+	"\x06errors\x18\x01 \x03(\tR\x06errors\x12\x1c\n" +
+	"\tpreparing\x18\x02 \x01(\bR\tpreparing\"o\n" +
 	"\x10CartAuditRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -4490,7 +4507,7 @@ const file_admin_proto_rawDesc = "" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\x04R\x06ranges\"B\n" +
 	"\vVerifyReply\x123\n" +
-	"\bverdicts\x18\x01 \x03(\v2\x17.larch.admin.v1.VerdictR\bverdicts\"\xf2\x01\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x17.larch.admin.v1.VerdictR\bverdicts\"\x94\x02\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x14\n" +
@@ -4498,7 +4515,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\v2!.larch.admin.v1.Verdict.SumsEntryR\x04sums\x12\x1e\n" +
 	"\n" +
 	"unbalanced\x18\x05 \x01(\bR\n" +
-	"unbalanced\x1a7\n" +
+	"unbalanced\x12 \n" +
+	"\vunexplained\x18< \x01(\bR\vunexplained\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"J\n" +

@@ -44,10 +44,10 @@ func (h *home) Shelf(key string, withLine, withSales bool) carts.Shelf {
 // beginSteps starts a request on the record that was loaded last. q is nil unless it is a caller's.
 func (m *Machine) beginSteps(name string, q *carts.Request) {
 	s := &m.carts
-	if s.local.Now = m.moment(); m.meta.Format >= formats.V11 {
+	if s.local.Now = m.moment(name); m.meta.Format >= formats.V11 {
 		// The ids that a name with a hold keeps on its keys are written only by writeLine.
 		s.home = home{m: m, cart: name, isClosed: command.HoldOf(name) != ""}
-		s.local.Begin(&s.record.Record, s.step, q, &s.home, m.moment())
+		s.local.Begin(&s.record.Record, s.step, q, &s.home, s.local.Now)
 	} else { // a restore can give a range later records than its format, which it keeps until its leader switches it
 		s.record.StoreLines(s.local.Now)
 	}
@@ -79,15 +79,21 @@ func (m *Machine) dateSteps() {
 // storeLocalLines ends the change of a record that has just been stored, and makes one for each key that it has visited.
 func (m *Machine) storeLocalLines(cart string) error {
 	s := &m.carts
-	if m.record(cart); s.record.Embedded && !m.meta.HasEmbedded {
+	if s.record.Embedded && !m.meta.HasEmbedded {
 		m.meta.HasEmbedded = true
 		m.shared.hasEmbedded.Store(true)
 	}
-	for i := range s.local.Visits {
-		if v := &s.local.Visits[i]; v.Write.Step != 0 {
-			m.storeLine(v.Key, cart, &v.Before, &v.After)
-			m.storeCounts(v.Key, cart, v.Write, &v.Before, &v.After, false)
-			m.record(v.Key)
+	visits := s.local.Visits
+	// A key has one change at a time, so one that has the cart's name shares the record's.
+	for i := range visits {
+		if visits[i].Key == cart {
+			m.storeVisit(cart, &visits[i])
+		}
+	}
+	m.record(cart)
+	for i := range visits {
+		if visits[i].Key != cart {
+			m.storeVisit(cart, &visits[i])
 		}
 	}
 	err := s.home.err
@@ -96,4 +102,12 @@ func (m *Machine) storeLocalLines(cart string) error {
 	clear(s.local.Visits)
 	s.local.Visits, s.home = s.local.Visits[:0], home{}
 	return err
+}
+
+func (m *Machine) storeVisit(cart string, v *carts.Visit) {
+	if v.Write.Step != 0 {
+		m.storeLine(v.Key, cart, &v.Before, &v.After)
+		m.storeCounts(v.Key, cart, v.Write, &v.Before, &v.After, false)
+		m.record(v.Key)
+	}
 }
