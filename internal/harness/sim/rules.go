@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -70,13 +72,26 @@ func (r *run) requireRulesFollowed() {
 			}
 		}
 		for _, d := range r.Ranges()[1:] {
-			if err := r.breaksRules(d, version); err != nil {
+			if err := r.breaksRules(d, version); err != nil && !r.awaitsMending(d) {
 				return err
 			}
 		}
 		return nil
 	})
 	r.Settle(r.Now()+repairLimit, r.NeedsRepair)
+}
+
+// awaitsMending reports whether a leader on either side of d's Start is being refused a merge because of a recent larch
+// recover. That lasts a quarter of an hour, which is longer than a run.
+func (r *run) awaitsMending(d *keyspace.Descriptor) bool {
+	return slices.ContainsFunc(r.Ranges()[1:], func(other *keyspace.Descriptor) bool {
+		leader, _ := r.Leader(other.ID)
+		if leader == nil || other.ID != d.ID && !other.Borders(d) {
+			return false
+		}
+		progress := leader.Member().RuleProgress()
+		return !progress.Follows(other) && errors.Is(progress.Obstacle, host.ErrMending)
+	})
 }
 
 func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
@@ -93,7 +108,8 @@ func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
 		return fmt.Errorf("%v is led by %v, and its homes are %v", d, leader, homes)
 	}
 	group := rules.At(d.Start).Group
-	endsAMatch := strings.HasSuffix(d.Start, "0") && rules.At(strings.TrimSuffix(d.Start, "0")+"/").Group != group
+	endsAMatch := strings.HasSuffix(d.Start, "0") &&
+		!rules.At(strings.TrimSuffix(d.Start, "0")+"/").Equal(rules.At(d.Start))
 	if endsAMatch || slices.ContainsFunc(rules.Rules(), func(rule keyrules.Rule) bool {
 		return d.Start == keyrules.PrefixEnd(rule.Prefix)
 	}) {

@@ -43,7 +43,8 @@ var (
 		"try again when fewer are, or after larch upgrade finalize", ErrUnmergeable)
 	errManySectors = fmt.Errorf("%w: they have lately been made of too many others; try again in an id window",
 		ErrUnmergeable)
-	errMending = fmt.Errorf("%w: one has lately been recovered, and its lost sales could no longer be found; "+
+	// ErrMending refuses a merge soon after larch recover.
+	ErrMending = fmt.Errorf("%w: one has lately been recovered, and its lost sales could no longer be found; "+
 		"try again in a quarter of an hour", ErrUnmergeable)
 )
 
@@ -157,7 +158,7 @@ func (g *group) inspect(mark *ticks.Mark, behind time.Duration, done func(error)
 			done(ErrNoReplica)
 		case machine.Meta().FloorHeldUntil != 0: // the merged range would have the higher of the two floors
 			g.do((*replica.Replica).TellTime) // only an entry ends that period
-			done(errMending)
+			done(ErrMending)
 		case machine.Meta().Skipping.IsPending():
 			done(calendar.ErrSkipping)
 		case !isQuick && machine.Meta().Format < formats.V11:
