@@ -45,7 +45,23 @@ Two first attempts failed in the simulator's test of a slow range:
 - The time was added when a worker's turn ended. A saturated range takes all its queued jobs in one turn of many seconds, and so read as idle. A turn now counts while it lasts.
 - Both the last round and the average had to be above 0.9. Rounds are lumpy, and one low reading ended the search for a key. The average now decides.
 
-The thresholds, 0.9 to split and 0.6 to merge, are guesses with room between them. That a split raises what a store on sale can sell has not been measured.
+**Carts do not count, which we learned by measuring.** We first split any saturated group, and guessed that two workers would carry more than one. They carry far less, since nearly every cart then spans
+two ranges. These are the carts a second that one store on sale made, in three alternating runs of 12 s on a quiet machine, with three nodes of four cores and 20 million rows:
+
+| Offered | Never split (`split-rate=0`) | Split when saturated |
+|---|---|---|
+| 25,000 | 24,888; 24,942; 25,029 | 9,274; 12,749; 15,376 |
+| 45,000 | 17,366; 24,780; 19,770 | 4,828; 5,115; 17,161 |
+
+```sh
+larch bench --local --profile larchmont --keys 20000000 --clients 12 --time-scale 100 --fill none \
+  --sale-beside 2000 --rate 25000,45000 --warmup 10s --duration 12s
+```
+
+The right column includes the split itself. In two of its runs that was still under way when the first trial ended, so preparing it did harm of its own. The whole store held 25,000 at a p99 of 15, 24 and 105 ms.
+So a round counts as idle if over a tenth of its writes are of carts. The same rule lets the pieces of a busy store merge, though their distant lines make them look dear.
+
+The thresholds, 0.9 to split, 0.6 to merge and that tenth, are guesses. That a split helps a group whose writes are of single keys has not been measured.
 
 ### Operators' boundaries
 

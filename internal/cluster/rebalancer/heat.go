@@ -29,6 +29,8 @@ const (
 	// Two pieces merge while they take less than mergeEffort together.
 	saturatedEffort, mergeEffort = 0.9, 0.6
 	effortMemory                 = 3 * time.Second
+	// fairCartShare is the part of a range's writes above which carts would lose more by a split than the rest gain.
+	fairCartShare = 0.1
 	// leastIdleCores is how much of a processor a node must have unused, for a split of a group to be of use.
 	leastIdleCores = 0.5
 	// leastEffortAge is for how long a range's effort is measured before a merge relies on it.
@@ -72,26 +74,34 @@ func (m *meter) sure() float64 { return max(min(m.latest, m.smooth), 0.8*m.lates
 // halve allows for a split, until the next reading.
 func (m *meter) halve() { *m = meter{smooth: m.smooth / 2} }
 
-// effortMeter follows the share of one worker's time that applying a range takes.
+// effortMeter follows the share of one worker's time that applying a range takes, as far as a split would relieve it.
+//
+// A round counts as idle if the range took part of an import, which goes as fast as it can however the ranges are cut.
+// It does too if carts made a fair part of the writes. Those cost several times as much once they span two ranges, so
+// half a store carries fewer than the whole one: see journal/rules.md.
 type effortMeter struct {
-	spent   time.Duration
-	loads   uint64
+	last    effortReading
 	at, age time.Duration
 	latest  float64 // over the last round
 	smooth  float64
 }
 
-// read counts the time of a round as idle if the range took part of an import. An import goes as fast as it can
-// however the ranges are cut, and is no reason to part a group.
+type effortReading struct {
+	spent                     time.Duration
+	writes, cartWrites, loads uint64
+}
+
 func (m *effortMeter) read(status *host.Status, now time.Duration) {
+	reading := effortReading{status.Effort, status.Writes, status.CartWrites, status.Loads}
 	if elapsed := now - m.at; m.at != 0 && elapsed > 0 {
-		if m.latest = 0; status.Loads == m.loads && status.Effort > m.spent {
-			m.latest = float64(status.Effort-m.spent) / float64(elapsed)
+		hasCarts := float64(reading.cartWrites-m.last.cartWrites) > fairCartShare*float64(reading.writes-m.last.writes)
+		if m.latest = 0; !hasCarts && reading.loads == m.last.loads && reading.spent > m.last.spent {
+			m.latest = float64(reading.spent-m.last.spent) / float64(elapsed)
 		}
 		m.age += elapsed
 		m.smooth += (m.latest - m.smooth) * min(1, float64(elapsed)/float64(min(m.age, effortMemory)))
 	}
-	m.spent, m.loads, m.at = status.Effort, status.Loads, now
+	m.last, m.at = reading, now
 }
 
 // isSaturated reports whether one range cannot carry the traffic. A single long pause of its worker is not enough.

@@ -8,6 +8,9 @@ var _ = register([]bug{
 	{name: "overloaded-node-parts-its-groups", unit: "cluster/rebalancer", edits: []edit{
 		{"cluster/rebalancer/heat.go", "leastIdleCores = 0.5", "leastIdleCores = 0"},
 	}},
+	{name: "carts-part-their-store", unit: "cluster/rebalancer", edits: []edit{
+		{"cluster/rebalancer/heat.go", "fairCartShare = 0.1", "fairCartShare = 1"},
+	}},
 	{name: "size-split-parts-a-small-group", unit: "cluster/rebalancer", edits: []edit{
 		{"cluster/rebalancer/splitter.go", "if !rules.PartsGroup(middle) || p.isOfOneGroup(w) {", "if true {"},
 	}},

@@ -32,6 +32,7 @@ type Status struct {
 
 	Reads, Writes uint64 // commands served here since the process started
 	Loads         uint64 // those of them that belong to imports
+	CartWrites    uint64 // those of the Writes that belong to carts and adjustments
 	// Effort is the time that workers have spent applying its entries since then. One worker cannot do more than a
 	// second of that a second.
 	Effort time.Duration
@@ -69,7 +70,8 @@ func (g *group) status() Status {
 	s := Status{
 		Bytes: a.size(), SplitBytes: a.splitSize(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
 		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
-		Loads: g.traffic.loads.Load(), Effort: a.effort.total(g.host.cfg.Runtime.Now()),
+		Loads: g.traffic.loads.Load(), CartWrites: g.traffic.cartWrites.Load(),
+		Effort:       a.effort.total(g.host.cfg.Runtime.Now()),
 		DiskBytes:    a.packedSize() + a.historySize(),
 		AwaitingSave: a.awaitingSave.Load(), StaysFrozen: g.parking.overdue.Load(), Format: g.Format(),
 	}

@@ -18,6 +18,7 @@ const (
 type traffic struct {
 	reads, writes atomic.Uint64
 	loads         atomic.Uint64 // those of the reads and writes that belong to imports
+	cartWrites    atomic.Uint64 // those of the writes that belong to carts and adjustments
 	// There are two samples, so that looking at a range cannot change where or when it splits.
 	toSplit, toShow sample
 }
@@ -27,6 +28,7 @@ type trafficTally struct {
 	of            *traffic
 	before        uint64 // the range's commands when the tally was opened
 	reads, writes uint64
+	cartWrites    uint64
 }
 
 func (t *traffic) open() trafficTally {
@@ -42,6 +44,8 @@ func (t *trafficTally) count(c *command.Call, writes bool) {
 	}
 	if op := c.Commands[0].Op; op == command.StockLoad || op == command.LoadCheck {
 		t.of.loads.Add(n)
+	} else if writes && (op.Cart() || op.Internal()) {
+		t.cartWrites += n
 	}
 	if (t.before+t.reads+t.writes)%sampleEvery < n {
 		t.of.toSplit.offer(c.Key)
@@ -55,6 +59,9 @@ func (t *trafficTally) close() {
 	}
 	if t.writes > 0 {
 		t.of.writes.Add(t.writes)
+	}
+	if t.cartWrites > 0 {
+		t.of.cartWrites.Add(t.cartWrites)
 	}
 }
 
