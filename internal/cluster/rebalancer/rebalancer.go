@@ -225,6 +225,7 @@ func (s *Rebalancer) round() {
 	s.surveyor.round(led)
 	s.splitter.round(led)
 	s.merger.round(led)
+	s.leaders.round(led)
 	s.followsRules = s.surveyor.report(led)
 	if !s.cfg.Still && !s.cfg.Host.Stats().Leaving {
 		s.mover.scatter(led)

@@ -20,13 +20,13 @@ const (
 )
 
 // answerOffer is consider, with those further conditions. The pieces of a hot range cannot wait for them.
-func (r *receiver) answerOffer(o message) message {
+func (r *receiver) answerOffer(from keyspace.NodeID, o message) message {
 	if o.role != lead || o.yes || o.weight[placement.Rate] < servedRate {
-		return r.consider(o)
+		return r.consider(from, o)
 	}
 	answer := message{kind: consent, rangeID: o.rangeID, role: lead}
 	switch p, isRepeat := r.promises[o.rangeID]; {
-	case r.cfg.Host.Stats().Shedding: // its load counts only what it admits, so it seems to have the least
+	case r.cfg.Host.Stats().Shedding && !r.isStopping(from): // its load counts only what it admits, so it seems to have the least
 		r.forget(o.rangeID)
 	case isRepeat && p.role == lead:
 		p.until = r.now() + restTime
@@ -34,12 +34,25 @@ func (r *receiver) answerOffer(o message) message {
 		answer.load = r.current.Totals()
 		answer.load.Led = answer.load.Led.Plus(-1, p.weight.Leading())
 	default:
-		answer = r.consider(o)
+		answer = r.consider(from, o)
 	}
 	if answer.yes && !r.cfg.Host.PrepareToLead(o.rangeID) {
 		answer.kind = preparing
 	}
 	return answer
+}
+
+// isStopping reports whether a neighbour must be rid of its leaderships, so that being busy is no reason to decline one.
+func (r *receiver) isStopping(id keyspace.NodeID) bool { return r.cfg.Liveness.Get(id).Leaving }
+
+// isForBalance reports whether a leadership is offered only for the sake of balance, and so must be paid for.
+func (r *receiver) isForBalance(from keyspace.NodeID, o message) bool {
+	if isScattered := o.yes; isScattered || r.isStopping(from) {
+		return false
+	}
+	status, isHeld := r.cfg.Host.Replica(o.rangeID)
+	fleet := r.cfg.Directory.Fleet()
+	return !isHeld || fleet.HomeRank(status.Range, r.cfg.Node) >= fleet.HomeRank(status.Range, from)
 }
 
 // hearPreparing gives a transferee more time.

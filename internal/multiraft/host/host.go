@@ -31,19 +31,20 @@ import (
 
 // Config is what a Host needs.
 type Config struct {
-	Store    *datadir.Store // already adopted
-	Runtime  sched.Runtime
-	Workers  sched.Pool // the node's main pool, on which groups are stepped
-	Clock    *clustertime.Clock
-	Ticks    *ticks.Heard
-	Network  peer.Network
-	Mux      *peer.Mux
-	Liveness *liveness.Tracker
-	Fence    *fence.Fence
-	Observer observe.Observer
-	Logger   *slog.Logger
-	Carts    CartDriver
-	Build    formats.Build
+	Store     *datadir.Store // already adopted
+	Runtime   sched.Runtime
+	Workers   sched.Pool // the node's main pool, on which groups are stepped
+	Clock     *clustertime.Clock
+	Ticks     *ticks.Heard
+	Network   peer.Network
+	Mux       *peer.Mux
+	Liveness  *liveness.Tracker
+	Fence     *fence.Fence
+	Observer  observe.Observer
+	Logger    *slog.Logger
+	Carts     CartDriver
+	Admission *admission.Controller
+	Build     formats.Build
 	Tuning
 
 	// ReadTicks reads the directory's count linearizably. It must not block.
@@ -52,6 +53,8 @@ type Config struct {
 	HistoryWindow func() time.Duration
 	// WallMillis reads the wall clock, only to label those changes. It must be cheap.
 	WallMillis func() int64
+	// HomeRank is as in directory.Fleet. It must not block.
+	HomeRank func(*keyspace.Descriptor, keyspace.NodeID) int
 	// CPUTime returns the processor time that the process has used. It must not block.
 	CPUTime func() time.Duration
 	// Slow says why the node has given up leading for being slow, if it has. It must not block.
@@ -298,13 +301,10 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 			Store:   cfg.Store.State,
 			Runtime: rt, Observer: cfg.Observer, OnRecords: cfg.OnRecords, Build: cfg.Build,
 		},
-		pools: newPools(&cfg),
+		pools: newPools(&cfg), admission: cfg.Admission,
 		wheel: sched.NewWheel(rt, 50*time.Millisecond),
 	}
-	h.admission = admission.New(admission.Config{
-		Runtime: rt, Cores: cfg.Cores, MemoryBytes: cfg.MemoryBytes,
-		Main: h.pools.step, Disk: []sched.Pool{h.pools.apply, h.pools.fetch},
-	})
+	h.admission.WatchRanges(h.isFarBehind, h.pools.apply, h.pools.fetch)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.applyQueue.host, h.comparisons.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h
