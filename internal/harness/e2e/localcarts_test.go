@@ -194,3 +194,36 @@ func TestAnExportHasNoHalfOfACartThatGrowsOutOfItsRange(t *testing.T) {
 		c.checkExport(" --held", new(atomic.Int64))
 	}
 }
+
+// For a moment after such a restore, a key has units that no record of its own range explains.
+func TestHoldsAreListedWholeOrNotAtAllWhileARestorePartsCartsFromTheirKeys(t *testing.T) {
+	t.Parallel()
+	const open = 10_000
+	source, archive := start(t, devcluster.Config{}), t.TempDir()
+	source.verb("split m").prints()
+	source.script("STOCK.SET apron 1000000 count -> OK")
+	backup := source.follow(archive)
+	source.verb("merge m").prints()
+	doMany(t, source.goClient(), open, func(name string) client.Op {
+		return client.CartReserve(name, 1, time.Hour, client.Line{Key: "apron", Quantity: 1})
+	})
+	awaitArchived(t, archive)
+	must(t, backup.Process.Kill())
+	source.Close()
+
+	c := start(t, devcluster.Config{})
+	shop := c.goClient()
+	keepSending(t, 3, func(ctx context.Context, _ string) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		for hold, err := range shop.Holds(ctx, "apron", "", 1) {
+			if err == nil && hold.Hold != "m000000" {
+				return fmt.Errorf("the listing begins with %+v", hold)
+			}
+		}
+		return nil
+	})
+	c.verb("restore " + archive).prints("Restored 2 ranges")
+	c.script("STOCK.HOLDS apron LIMIT 1 -> [[m000000 1 -1]]")
+	c.verify()
+}

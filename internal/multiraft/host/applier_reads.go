@@ -74,7 +74,11 @@ func (g *group) readAside(read readindex.Read, finish func(yield func()) error) 
 		if isChore(read.Call) {
 			defer h.chargeRead(h.cfg.Runtime.Now())
 		}
-		if err := finish(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
+		switch err := finish(sched.YieldSparingly(h.cfg.Runtime)); {
+		case h.failed(err):
+		case read.Call.Status != command.Done:
+			g.Refuse([]*command.Call{read.Call}, read.Call.Status)
+		default:
 			g.release(read.Call)
 			h.readIndex.Confirm([]readindex.Read{read})
 		}

@@ -55,7 +55,11 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 			stops, progress = slices.DeleteFunc(stops, func(stop int) bool { return stop <= splitting }), time.Now()
 			continue
 		}
+		asked := time.Now()
 		done, err := r.atLeaders(ctx, adminpb.AdminClient.Split, led, round)
+		if done > 0 { // the new ranges have yet to elect their leaders
+			progress = progress.Add(time.Since(asked))
+		}
 		obstacle = cmp.Or(err, obstacle)
 		if errors.Is(err, ErrRefused) {
 			return err
