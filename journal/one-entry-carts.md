@@ -128,6 +128,12 @@ writes back would need a new leader to read its log first. So an entry says whet
 
 - **A cart that was named like one of its keys made replicas differ.** The record and the row were two changes of one key at one logical time, and the history kept either. They are now one change, and an assertion checks every change.
 - **An export showed half a cart.** It took a line back to its moment by events, and an adoption has none. It now reads the changes, which also tell a line from a single hold of the same name.
+- **A mend held units for ever**, if it was the first write to a record after a recovery. The record's check had loaded the lines as embedded before the mend stored them. `verify` passed, and now compares each row's embedded units with the records.
+- **`STOCK.HOLDS` crashed the node that was asked**, just after a restore across a merge. The listing said "not now" with no result, and the host finished it as done. We had tested the listing and the host apart.
+- **`larch split` gave up after 15 s** on 600,000 open carts, while the range went on readying them.
+
+It compared clients' answers with a ledger through splits, merges, kills, restores, recoveries and an upgrade. 100,000 carts that fell due together were gone 1.6 to 2.0 s later, on busy cores.
+It did not try gRPC, or a recovery amid a split's preparation.
 
 We found two more while writing tests. A record that a recovery ended as lost was stored without that flag, since only a doubt carried it. And a restore from a base of format 10 gave a
 range of that format embedded records, on which the next command would have stopped the node.

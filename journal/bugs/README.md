@@ -34,6 +34,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Carts that fall due in a crowd expire late](crowd-of-carts-expires-late.md)
 - [A node that fell back to its old machine made a majority with an excused one](fall-back-past-excuse.md)
+- [A recovery from a former member can forget a sale that no split has listed](former-member-forgets-embedded-sale.md)
 - [A fast crystal ended a long hold early](fast-oscillator-ends-hold.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](fork-at-own-address.md)
 - [The history is cut under a reader that keeps up](history-gives-way.md)

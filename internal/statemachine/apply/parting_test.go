@@ -9,8 +9,10 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // prepareSplit takes one step, and reports whether there was any left to take.
@@ -98,6 +100,51 @@ func TestEarlierSalesAreListedUntilEveryMemberHasThem(t *testing.T) {
 		n.expect(n.request("cart0000", withLines(command.CartCommit, 1)), "0")
 		n.expect(n.request("z", counts), fmt.Sprint(10000-sold))
 	}
+}
+
+// The cart is sold after the survivor's state and before a split, which leaves its record on one side and its key on the
+// other. The control has the split wait for a member that is behind, so that the key lists the sale.
+func TestKnownIssueAFormerMemberForgetsASaleThatNoSplitHasListed(t *testing.T) {
+	defer func(usual partingStep) { smallStep = usual }(smallStep)
+	smallStep.lines = 1
+	const sold, last = leastStepsOfSales + 10, "cart9999"
+	reserve, commit := withLines(command.CartReserve, 1, "z", 1), withLines(command.CartCommit, 1)
+	leftAfterRerun := func(isSurvivorAMember bool) int64 {
+		n := busyStore(t, sold)
+		for i := range sold {
+			n.expect(n.request(fmt.Sprintf("cart%04d", i), commit), "0")
+		}
+		survivor := n.owner(last).meta
+		survivor.AddGap()
+		n.expect(n.request(last, reserve), "0")
+		n.expect(n.request(last, commit), "0")
+		matched := n.owner("m").meta.Applied.Index
+		if !isSurvivorAMember {
+			matched++
+		}
+		for n.prepareSplit("m", matched) {
+		}
+		n.split("m")
+		n.loseCommands(last)
+		n.owner(last).meta.Gaps = survivor.Gaps
+		for _, tree := range []statedb.Tree{statedb.Carts, statedb.IDs} {
+			n.owner(last).trees.Put(tree, statedb.CartName(nil, last), nil)
+		}
+		for _, c := range []command.Command{reserve, reserve, commit} {
+			n.send(n.request(last, c))
+			n.drive(last)
+		}
+		return n.send(n.request("z", counts)).Results[0].N
+	}
+	const right = 10000 - sold - 1
+	if left := leftAfterRerun(true); left != right {
+		t.Fatalf("%d are left after a recovery from a member, and not %d", left, right)
+	}
+	var wrong error
+	if left := leftAfterRerun(false); left != right {
+		wrong = fmt.Errorf("%d are left, and not %d", left, right)
+	}
+	knownissue.Expect(t, "former-member-forgets-embedded-sale", wrong)
 }
 
 func TestKeysListEverySaleOfACartThatWasSoldInParts(t *testing.T) {
