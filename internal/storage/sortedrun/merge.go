@@ -21,6 +21,9 @@ const maxMergeAheadBytes = 1 << 20
 // keptBufferBytes is the buffer that a cursor keeps for the next Merge. It is enough for most short scans.
 const keptBufferBytes = 8 << 10
 
+// leastTies, and one more for each waiting cursor, pay for choosing a Merge's prefix again.
+const leastTies = 32
+
 // cursor reads through one run.
 type cursor struct {
 	page.Cursor
@@ -128,11 +131,14 @@ type Merge struct {
 	Key, Value []byte
 
 	cursors []cursor
-	// common is how many bytes all the keys of all the runs begin with. The eight that follow are a key's head.
-	// Keys are in the order of their heads, so most comparisons are of two numbers.
-	common    int
-	upper     []byte
-	upperHead uint64 // no key with a lower head has reached upper
+	// A key's head is the eight bytes that follow the prefix, or the highest number if it lacks that. No key that is
+	// still to come is below the prefix. Keys are thus in the order of their heads, and most comparisons are of two numbers.
+	prefix []byte
+	// sharedByAll is how many bytes all the keys of all the runs begin with. The prefix is never shorter.
+	sharedByAll int
+	ties        int // between heads, since the prefix was chosen
+	upper       []byte
+	upperHead   uint64 // no key with a lower head has reached upper
 
 	current    *cursor
 	sameSource bool     // the pair before was the current cursor's too
@@ -176,12 +182,8 @@ func (f *Fetched) NewMergeSince(runs []*Run, lower, upper []byte, since time.Dur
 		}
 		common = common[:page.Shared(common, c.rd.prefix)]
 	}
-	switch m.common = len(common); {
-	case len(upper) > 0 && bytes.HasPrefix(upper, common):
-		m.upperHead = m.head(upper)
-	case len(upper) == 0 || bytes.Compare(upper, common) > 0:
-		m.upperHead = math.MaxUint64
-	}
+	m.sharedByAll = len(common)
+	m.setPrefix(common)
 	for age := range m.cursors {
 		if c := &m.cursors[age]; m.note(c.seek(lower, upper)) {
 			m.place(c, m.head(c.Key))
@@ -190,7 +192,40 @@ func (f *Fetched) NewMergeSince(runs []*Run, lower, upper []byte, since time.Dur
 	return m
 }
 
-func (m *Merge) head(key []byte) uint64 { return page.Head(key[min(m.common, len(key)):]) }
+func (m *Merge) setPrefix(prefix []byte) {
+	m.prefix, m.ties = append(m.prefix[:0], prefix...), 0
+	switch {
+	case len(m.upper) > 0 && bytes.HasPrefix(m.upper, prefix):
+		m.upperHead = m.head(m.upper)
+	case len(m.upper) == 0 || bytes.Compare(m.upper, prefix) > 0:
+		m.upperHead = math.MaxUint64
+	default:
+		m.upperHead = 0
+	}
+}
+
+func (m *Merge) head(key []byte) uint64 {
+	if len(m.prefix) > m.sharedByAll && !bytes.HasPrefix(key, m.prefix) {
+		return math.MaxUint64
+	}
+	return page.Head(key[min(len(m.prefix), len(key)):])
+}
+
+// refocus takes as the prefix nearly all that the lowest waiting key shares with the median one. There must be no current
+// cursor. A store's carts and its products share little, so with one prefix for both, most heads of either would tie.
+func (m *Merge) refocus() {
+	// Few keys, or all that they share, would give a prefix that the merge is about to leave.
+	const leastWaiting, slackBytes = 16, 2
+	lowest, median := m.cursors[m.waiting[len(m.waiting)-1].age].Key, m.cursors[m.waiting[len(m.waiting)/2].age].Key
+	length := m.sharedByAll
+	if len(m.waiting) >= leastWaiting {
+		length = max(length, page.Shared(lowest, median)-slackBytes)
+	}
+	m.setPrefix(lowest[:length])
+	for i, w := range m.waiting {
+		m.waiting[i].head = m.head(m.cursors[w.age].Key)
+	}
+}
 
 func (m *Merge) note(more bool, err error) bool {
 	if err != nil {
@@ -211,6 +246,7 @@ func (m *Merge) place(c *cursor, head uint64) {
 			waiting[i], m.waiting = waiter{head, c.age}, waiting
 			return
 		}
+		m.ties++
 		at, meets := m.breakTie(waiting[:i], c.Key)
 		if !meets {
 			copy(waiting[at+1:], waiting[at:i])
@@ -263,6 +299,9 @@ func (m *Merge) Next() bool {
 		if last < 0 {
 			return m.end()
 		}
+		if m.ties > last+leastTies {
+			m.refocus()
+		}
 		c, head, m.waiting = &m.cursors[m.waiting[last].age], m.waiting[last].head, m.waiting[:last]
 		m.current = c
 	}
@@ -314,7 +353,7 @@ func (m *Merge) Close() error {
 		*c = cursor{Cursor: c.Cursor, buffer: c.buffer}
 	}
 	err := m.err
-	*m = Merge{cursors: m.cursors[:0], waiting: m.waiting[:0]}
+	*m = Merge{cursors: m.cursors[:0], waiting: m.waiting[:0], prefix: m.prefix[:0]}
 	spareMerges.Put(m)
 	return err
 }

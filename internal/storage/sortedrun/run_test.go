@@ -114,6 +114,39 @@ func TestRunsAndTheirMergeAgreeWithMaps(t *testing.T) {
 	}
 }
 
+// So many runs, with keys in folders that share little, make the merge choose its prefix again and again.
+func TestAMergeOfManyRunsOfLongKeysIsInOrder(t *testing.T) {
+	f, random := newFolder(t, roomy), rand.New(rand.NewPCG(1, 3))
+	folders := []string{"shop/cart/", "shop/gtin/0401234/", "shop/gtin/0401235/hot/one/", "shop/gtin/\xff\xff\xff\xff\xff\xff\xff\xff\xff"}
+	key := func() string { return anyKey(random, folders[random.IntN(len(folders))]) }
+	for round := range 10 {
+		all := map[string]string{}
+		var runs []*Run
+		for run := range 20 + 5*round {
+			pairs := map[string]string{}
+			for range 1 + random.IntN(300) {
+				pairs[key()] = fmt.Sprint("<", run, ">")
+			}
+			runs = slices.Insert(runs, 0, write(t, []*Folder{nil, nil, nil, f}[random.IntN(4)], pairs))
+			maps.Copy(all, pairs)
+		}
+		for _, bounds := range [][2]string{{"", ""}, {key(), ""}, {"", key()}, {"", "shop/gtin/1"}, {key(), key()}} {
+			lower, upper := bounds[0], bounds[1]
+			want := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(key string) bool {
+				return key < lower || upper != "" && key >= upper
+			})
+			var got []string
+			m := NewMerge(runs, []byte(lower), []byte(upper))
+			for m.Next() && string(m.Value) == all[string(m.Key)] {
+				got = append(got, string(m.Key))
+			}
+			if err := m.Close(); !slices.Equal(got, want) || err != nil {
+				t.Fatalf("round %d: from %q to %q, %d pairs of %d are right: %v", round, lower, upper, len(got), len(want), err)
+			}
+		}
+	}
+}
+
 func TestAFilterErrsSeldomAndOnlyOneWay(t *testing.T) {
 	const keys = 50_000
 	f, strangers := newFilter(nil, keys), 0
