@@ -55,6 +55,9 @@ var _ = register([]bug{
 	{name: "skipped-change-trims-nothing", unit: "statemachine/apply", edits: []edit{
 		{feedHistory, "m.meta.Trimmed = m.meta.Logical\n", "\n"},
 	}},
+	{name: "history-packs-names-before-format-11", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/change.go", "end > 0 && c.Format >= formats.V11", "end > 0"},
+	}},
 	{name: "history-fills-disk", unit: "harness/sim", edits: []edit{
 		{feedBudget, "b.room.Store(int64(room))", "b.room.Store(0 * int64(room))"},
 	}},

@@ -19,8 +19,9 @@ import (
 const (
 	// timeBytes end the name of a Change. A logical time never needs the first to be 0xff, which would escape a zero.
 	timeBytes = 7
-	// historyRunShare of a History is the most that a merge of its files makes. So it has up to about a hundred runs.
-	historyRunShare = 24
+	// historyRunShare of a History is the most that a merge of its files makes. So its files are merged only once it has a
+	// thousand of full size, which an ordinary store does not reach within an hour.
+	historyRunShare = 256
 	// largeChangeBytes is the size from which a change has a page to itself.
 	largeChangeBytes = 16 << 10
 )
@@ -31,6 +32,15 @@ const (
 func worthMergingHistory(some, all total) bool {
 	hasLargeValues := some.bytes >= some.pairs*largeChangeBytes
 	return some.bytes <= DefaultTreeBytes || !hasLargeValues && some.bytes <= all.bytes/historyRunShare
+}
+
+// journalShares returns how many times Policy.TreeBytes a tree may have in the journal, while there is memory to spare.
+// The History waits until it nearly fills a file, since no later merge will.
+func (t Tree) journalShares() int64 {
+	if t == History {
+		return defaultFileBytes/DefaultTreeBytes - 1
+	}
+	return 1
 }
 
 // changeName appends the name of a Change. Such names sort by key, and then by time.

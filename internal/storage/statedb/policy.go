@@ -192,7 +192,7 @@ func (s *Store) candidates() []candidate {
 	s.mu.Unlock()
 	var wasteful, crowded, inMemory []candidate
 	excess, treeBytes := -s.journalBudget(), s.policy.Load().TreeBytes
-	smallest := treeBytes
+	smallest := int64(math.MaxInt64)
 	if s.journalBytes.Load() > s.journalBudget() {
 		smallest = s.journalBytes.Load() / int64(len(ranges)*int(trees)+1)
 	}
@@ -221,7 +221,7 @@ func (s *Store) candidates() []candidate {
 			} else if c.keepsSegment = r.trees[t].keepsSegment(overdue); c.keepsSegment || r.crowded(t) {
 				c.evict, excess = true, excess-c.journalBytes
 				crowded = append(crowded, c)
-			} else if c.journalBytes >= min(smallest, treeBytes) {
+			} else if c.journalBytes >= min(smallest, treeBytes*t.journalShares()) {
 				inMemory = append(inMemory, c)
 			}
 		}
@@ -237,7 +237,7 @@ func (s *Store) candidates() []candidate {
 		c.mu.Unlock()
 		if c.keepsSegment {
 			crowded = append(crowded, c)
-		} else if c.journalBytes >= min(smallest, treeBytes) {
+		} else if c.journalBytes >= min(smallest, treeBytes*c.tree.journalShares()) {
 			inMemory = append(inMemory, c)
 		}
 	}

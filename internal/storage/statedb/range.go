@@ -183,7 +183,7 @@ func (r *Range) storeDelta(meta *Meta, d *Delta) error {
 	r.dropTrimmed(b)
 	for t := range trees {
 		b.note(r.mergeInMemory(b, t, d.fanIn(t, r.served.Load())))
-		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes)
+		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes / t.journalShares())
 	}
 	return b.commit()
 }
