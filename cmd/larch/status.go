@@ -34,7 +34,7 @@ type statusCmd struct {
 	troublesFlags
 	// Wait makes status the gate between two restarts: set it in any roll. It is off so that status answers
 	// at once in an outage. There is no gain to measure. See journal/bugs/ready-while-cut-off.md.
-	Wait time.Duration `help:"Wait up to this long for every node to be live and no range troubled, and fail otherwise." placeholder:"DURATION"`
+	Wait time.Duration `help:"Wait up to this long for every node to be live, no range troubled and the rules followed, and fail otherwise." placeholder:"DURATION"`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
@@ -61,6 +61,12 @@ func (c *statusCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(stdout, "Each range is to have %s: done for %d, with %d to go.\n",
 				plural(s.Replicas, "replica"), s.Ranges-s.Resizing, s.Resizing)
 		}
+		if s.Rearranging > 0 {
+			fmt.Fprintf(stdout, "The rules are not yet followed by %s.\n", plural(s.Rearranging, "range"))
+		}
+		if s.RuleObstacle != "" {
+			fmt.Fprintf(stdout, "  %s\n", s.RuleObstacle)
+		}
 		for _, problem := range s.Problems {
 			fmt.Fprintf(stdout, "PROBLEM: %s\n", problem)
 		}
@@ -86,13 +92,14 @@ func printHistory(h *adminclient.History) {
 }
 
 func printNodes(nodes []adminclient.NodeStatus) {
-	t := newTable("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY", "FORMAT", "BUILD")
+	t := newTable("NODE", "ADDRESS", "REGION", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY", "FORMAT", "BUILD")
 	for _, n := range nodes {
+		region, zone := cmp.Or(n.Region, "-"), cmp.Or(n.Zone, "-")
 		if !n.Live {
-			t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), "DOWN", "-", "-", "-", "-", "-", "-", "-")
+			t.row(nodeName(n.ID), n.Addr, region, zone, "DOWN", "-", "-", "-", "-", "-", "-", "-")
 			continue
 		}
-		t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Replicas, n.Leaders,
+		t.row(nodeName(n.ID), n.Addr, region, zone, n.State, n.Replicas, n.Leaders,
 			byteSize(n.LogBytes), byteSize(n.StateBytes), byteSize(n.MemoryBytes), n.Format, n.Build)
 	}
 	t.flush()

@@ -21,6 +21,7 @@ import (
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -29,9 +30,9 @@ import (
 
 const (
 	heartbeatPeriod = 200 * time.Millisecond
-	// echoLimit is how old an echo may be. A healthy one is up to two periods and a round trip old.
+	// echoLimit is how old an echo may be in one room. A healthy one is up to two periods and a round trip old.
 	echoLimit = 1300 * time.Millisecond
-	// gapLimit is the longest wait for a neighbour's next heartbeat. It is overdue for the last overdueFor of that.
+	// gapLimit is the longest wait for a near neighbour's next heartbeat. It is overdue for the last overdueFor of that.
 	gapLimit, overdueFor = 3 * heartbeatPeriod, heartbeatPeriod / 2
 	// probedGapLimit replaces gapLimit under traffic, when callers are waiting and fifteen probes have been missed.
 	// It outlasts one repeat of a lost packet by TCP, and leaves a new leader half a second to answer within one.
@@ -40,6 +41,8 @@ const (
 	interestLasts = 15 * time.Second
 	// steadyAfter is how long a disk must go without a stall to count as steady.
 	steadyAfter = 10 * time.Second
+	// unknownHold stands for the hold of a heartbeat from a build of format 10, which sends none.
+	unknownHold = -1
 	// bootBits keeps a Boot to five bytes, since every append carries one.
 	bootBits = 35
 )
@@ -56,7 +59,7 @@ type Report struct {
 type Neighbour struct {
 	Report
 	Live bool
-	// Overdue means that it is about to be given up, so that another node may have done so already.
+	// Overdue means that it is about to be given up, or would be if it were near. Another node may have done so already.
 	Overdue bool
 	// Since is the local time at which Live last changed, or we began to watch.
 	Since time.Duration
@@ -65,6 +68,8 @@ type Neighbour struct {
 	SteadyAt time.Duration
 	// Boot differs for each run of the node's process. Zero means never heard from.
 	Boot uint64
+	// RoundTrip is the distance to the node, as package roundtrip measures it. It is zero in one room.
+	RoundTrip time.Duration
 }
 
 // Fit reports whether the node can be relied on to lead or to store.
@@ -115,10 +120,12 @@ type link struct {
 	wantsUntil  time.Duration // it watches us
 	heartbeatAt time.Duration // when its next heartbeat is due, unless it is probed sooner
 	theirStamp  time.Duration // of its newest heartbeat, to be echoed
+	stampCameAt time.Duration // when that heartbeat arrived
 	liveUntil   time.Duration // by its echoes
 	heardAt     time.Duration // or later, if it is being given time
 	resetAt     time.Duration // echoes of heartbeats sent before this prove nothing
 	echo        Echo
+	meter       roundtrip.Meter
 
 	history      *history // nil unless it is probed
 	opinion      probe    // its latest
@@ -133,6 +140,7 @@ type heartbeat struct {
 	syncs          uint64
 	boot, echoBoot uint64
 	stamp, echo    time.Duration
+	held           time.Duration // for how long the sender had the echo before it sent this
 	cluster        time.Duration
 	ticks          ticks.Reading
 	watching       bool
@@ -181,6 +189,17 @@ func (t *Tracker) Watch(node keyspace.NodeID) {
 
 // Get returns what is known of node: the zero Neighbour, if neither watches the other.
 func (t *Tracker) Get(node keyspace.NodeID) Neighbour { return (*t.known.Load())[node] }
+
+// RoundTrip returns the measured distance to a node. It is zero for one that is no neighbour.
+func (t *Tracker) RoundTrip(node keyspace.NodeID) time.Duration { return t.Get(node).RoundTrip }
+
+// Farthest returns the longest round trip to any neighbour, for a timer that may wait for any of them.
+func (t *Tracker) Farthest() (roundTrip time.Duration) {
+	for _, n := range t.All() {
+		roundTrip = max(roundTrip, n.RoundTrip)
+	}
+	return roundTrip
+}
 
 // All returns every neighbour. The map must not be changed.
 func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
@@ -275,6 +294,21 @@ func (l *link) gapLimit() time.Duration {
 	return gapLimit
 }
 
+// resendTime is how much longer than a near neighbour a distant one is waited for.
+func (l *link) resendTime() time.Duration {
+	return roundtrip.Wait{Trips: roundtrip.ResendTrips}.At(l.RoundTrip)
+}
+
+// overdueAt returns when the neighbour becomes Overdue, which is no later for a distant one. Otherwise its nearest
+// follower would miss it first, and ask the farthest for a vote in vain.
+func (l *link) overdueAt() time.Duration {
+	silentAt := l.heardAt + l.gapLimit() - overdueFor
+	if l.RoundTrip == 0 {
+		return silentAt
+	}
+	return min(silentAt, l.liveUntil-l.resendTime())
+}
+
 // review gives up the neighbours whose time has run out, and returns them, and when to look again.
 func review(links []*link, now time.Duration, paused bool) (died []keyspace.NodeID, next time.Duration) {
 	next = now + heartbeatPeriod
@@ -285,10 +319,10 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 		if paused { // the silence is not the neighbour's fault
 			l.liveUntil, l.heardAt = max(l.liveUntil, now+echoLimit/2), max(l.heardAt, now)
 		}
-		due := l.heardAt + l.gapLimit() - overdueFor
-		l.Overdue = now >= due
-		if l.Overdue {
-			due += overdueFor
+		l.Overdue = now >= l.overdueAt()
+		due := l.heardAt + l.gapLimit() + l.resendTime()
+		if !l.Overdue {
+			due = l.overdueAt()
 		}
 		if now >= due || now > l.liveUntil {
 			l.Live, l.Since = false, now
@@ -305,6 +339,7 @@ func (t *Tracker) send(l *link, b heartbeat) {
 	b.incarnations, b.boot = t.cfg.Fence.Stamp(l.node), t.boot
 	b.cluster, b.ticks = t.cfg.Clock.Now(), t.cfg.Ticks.Reading()
 	b.echoBoot, b.echo, b.watching, b.syncs = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil, t.self.Syncs()
+	b.held = b.stamp - l.stampCameAt
 	t.cfg.Network.Send(l.node, peer.Heartbeat, b.append(make([]byte, 0, 128)))
 }
 
@@ -335,6 +370,7 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	}
 	if b.echoBoot == t.boot { // or it speaks of an earlier process
 		t.detector.hear(now, l, &b)
+		l.measure(now, &b)
 	}
 	if met := l.Boot != before.Boot; met || b.hurry || b.probe.number != 0 {
 		t.send(l, heartbeat{Report: report, stamp: now, hurry: met && !l.Live, answered: b.probe.number, syncing: t.self.Syncing()})
@@ -354,16 +390,26 @@ func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 	if l.Stalled && !b.Stalled {
 		l.SteadyAt = now + steadyAfter
 	}
-	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
-	l.heardAt, l.Overdue = max(l.heardAt, now), false
+	l.Report, l.Boot, l.theirStamp, l.stampCameAt = b.Report, b.boot, b.stamp, now
+	l.heardAt = max(l.heardAt, now)
 	if b.watching {
 		l.wantsUntil = now + interestLasts
 	}
 	if b.echoBoot == t.boot && b.echo >= l.resetAt {
-		l.liveUntil, l.echo = max(l.liveUntil, b.echo+echoLimit), Echo{Node: l.node, Sent: b.echo, Directory: b.Directory}
+		l.liveUntil, l.echo = max(l.liveUntil, b.echo+echoLimit+l.resendTime()), Echo{Node: l.node, Sent: b.echo, Directory: b.Directory}
 	}
 	if !l.Live && now <= l.liveUntil {
 		l.Live, l.Since = true, now
+	}
+	l.Overdue = l.Live && now >= l.overdueAt()
+}
+
+// measure times the exchange that a heartbeat ends. An echo that was held for long is left out, since the two clocks
+// may run at slightly different rates.
+func (l *link) measure(now time.Duration, b *heartbeat) {
+	if b.held != unknownHold && b.held <= gapLimit {
+		l.meter.Observe(now, now-b.echo-b.held)
+		l.RoundTrip = l.meter.RoundTrip()
 	}
 }
 
@@ -395,7 +441,8 @@ func (b *heartbeat) append(out []byte) []byte {
 	out = b.ticks.Append(wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster))
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
 	out = wire.Int(wire.Uint(b.probe.append(b.State.Append(out)), b.answered), b.syncing)
-	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
+	out = wire.Bytes(wire.Uint(out, b.Directory), b.Load)
+	return wire.Int(out, b.held) // last, since a build of format 10 stops reading before it
 }
 
 func readHeartbeat(message []byte) (heartbeat, error) {
@@ -406,5 +453,8 @@ func readHeartbeat(message []byte) (heartbeat, error) {
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
 	b.State, b.probe, b.answered, b.syncing = health.Read(&r), readProbe(&r), r.Uint(), time.Duration(r.Int())
 	b.Directory, b.Load = r.Uint(), string(r.Bytes())
+	if b.held = unknownHold; r.More() {
+		b.held = time.Duration(r.Int())
+	}
 	return b, r.Err()
 }

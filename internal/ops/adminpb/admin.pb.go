@@ -612,6 +612,7 @@ type Profile struct {
 	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would bootstrap a cluster with
 	Past          []byte                 `protobuf:"bytes,11,opt,name=past,proto3" json:"past,omitempty"`                                 // in package directory's encoding
 	Format        uint64                 `protobuf:"varint,12,opt,name=format,proto3" json:"format,omitempty"`                            // of what it says to other nodes; zero if that is 6 or older
+	Region        string                 `protobuf:"bytes,13,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +722,13 @@ func (x *Profile) GetFormat() uint64 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *Profile) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 type Identity struct {
@@ -1097,6 +1105,7 @@ type DirectoryRequest struct {
 	Except        []uint64               `protobuf:"varint,2,rep,packed,name=except,proto3" json:"except,omitempty"`              // ranges to leave out
 	CaughtUp      bool                   `protobuf:"varint,9,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"` // the reply must have every change that was made before the request
 	From          *Place                 `protobuf:"bytes,10,opt,name=from,proto3" json:"from,omitempty"`
+	WithRules     bool                   `protobuf:"varint,60,opt,name=with_rules,json=withRules,proto3" json:"with_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1168,13 @@ func (x *DirectoryRequest) GetFrom() *Place {
 	return nil
 }
 
+func (x *DirectoryRequest) GetWithRules() bool {
+	if x != nil {
+		return x.WithRules
+	}
+	return false
+}
+
 type DirectoryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1171,6 +1187,8 @@ type DirectoryReply struct {
 	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // up to which its copy has followed the directory
 	HasGaps       bool                   `protobuf:"varint,10,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`              // with the ranges: some keys may lie in none, counting those that are left out
 	Next          *Place                 `protobuf:"bytes,11,opt,name=next,proto3" json:"next,omitempty"`
+	Rules         []byte                 `protobuf:"bytes,60,opt,name=rules,proto3" json:"rules,omitempty"`                                    // in package keyrules's encoding
+	RulesVersion  int64                  `protobuf:"varint,61,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"` // changes whenever the rules do; zero if there has never been one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,12 +1293,27 @@ func (x *DirectoryReply) GetNext() *Place {
 	return nil
 }
 
+func (x *DirectoryReply) GetRules() []byte {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *DirectoryReply) GetRulesVersion() int64 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	Region        string                 `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1372,13 @@ func (x *Node) GetZone() string {
 func (x *Node) GetState() string {
 	if x != nil {
 		return x.State
+	}
+	return ""
+}
+
+func (x *Node) GetRegion() string {
+	if x != nil {
+		return x.Region
 	}
 	return ""
 }
@@ -1579,7 +1619,10 @@ type Summary struct {
 	IdsOutgrowDisk *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
 	Build          *Build                 `protobuf:"bytes,50,opt,name=build,proto3" json:"build,omitempty"`
 	Next           *Place                 `protobuf:"bytes,51,opt,name=next,proto3" json:"next,omitempty"`
-	History        *History               `protobuf:"bytes,60,opt,name=history,proto3" json:"history,omitempty"` // absent before format 11
+	HasRules       bool                   `protobuf:"varint,60,opt,name=has_rules,json=hasRules,proto3" json:"has_rules,omitempty"`
+	Rearranging    uint32                 `protobuf:"varint,61,opt,name=rearranging,proto3" json:"rearranging,omitempty"`                      // how many of the ranges that it leads are not known to have the bounds that the rules ask for
+	RuleObstacle   string                 `protobuf:"bytes,62,opt,name=rule_obstacle,json=ruleObstacle,proto3" json:"rule_obstacle,omitempty"` // why one of those could not be split or merged at the last attempt
+	History        *History               `protobuf:"bytes,63,opt,name=history,proto3" json:"history,omitempty"`                               // absent before format 11
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1766,6 +1809,27 @@ func (x *Summary) GetNext() *Place {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *Summary) GetHasRules() bool {
+	if x != nil {
+		return x.HasRules
+	}
+	return false
+}
+
+func (x *Summary) GetRearranging() uint32 {
+	if x != nil {
+		return x.Rearranging
+	}
+	return 0
+}
+
+func (x *Summary) GetRuleObstacle() string {
+	if x != nil {
+		return x.RuleObstacle
+	}
+	return ""
 }
 
 func (x *Summary) GetHistory() *History {
@@ -3730,6 +3794,134 @@ func (x *SettingChange) GetVersion() uint64 {
 	return 0
 }
 
+type RuleChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Remove        bool                   `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"` // the rule's settings are then left out
+	Together      bool                   `protobuf:"varint,3,opt,name=together,proto3" json:"together,omitempty"`
+	Home          [][]byte               `protobuf:"bytes,4,rep,name=home,proto3" json:"home,omitempty"`
+	Survive       string                 `protobuf:"bytes,5,opt,name=survive,proto3" json:"survive,omitempty"`  // as larch rule set takes it
+	Version       int64                  `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"` // of the rules that it changes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleChange) Reset() {
+	*x = RuleChange{}
+	mi := &file_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleChange) ProtoMessage() {}
+
+func (x *RuleChange) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
+func (*RuleChange) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *RuleChange) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *RuleChange) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+func (x *RuleChange) GetTogether() bool {
+	if x != nil {
+		return x.Together
+	}
+	return false
+}
+
+func (x *RuleChange) GetHome() [][]byte {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
+func (x *RuleChange) GetSurvive() string {
+	if x != nil {
+		return x.Survive
+	}
+	return ""
+}
+
+func (x *RuleChange) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type RuleChangeReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Overtaken     bool                   `protobuf:"varint,1,opt,name=overtaken,proto3" json:"overtaken,omitempty"` // the rules have a later version, so nothing was changed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleChangeReply) Reset() {
+	*x = RuleChangeReply{}
+	mi := &file_admin_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleChangeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleChangeReply) ProtoMessage() {}
+
+func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleChangeReply.ProtoReflect.Descriptor instead.
+func (*RuleChangeReply) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *RuleChangeReply) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 type TokenList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -3741,7 +3933,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3753,7 +3945,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +3958,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -3801,7 +3993,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +4005,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +4018,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Token) GetName() string {
@@ -3863,7 +4055,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +4067,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3888,7 +4080,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{55}
+	return file_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -3943,7 +4135,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4147,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4160,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{56}
+	return file_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -4071,7 +4263,7 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"BackupNote\x12\x1d\n" +
 	"\n" +
-	"reaches_ms\x18\x01 \x01(\x03R\treachesMs\"\xa3\x02\n" +
+	"reaches_ms\x18\x01 \x01(\x03R\treachesMs\"\xbb\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -4084,7 +4276,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fid_window_ns\x18\t \x01(\x03R\n" +
 	"idWindowNs\x12\x12\n" +
 	"\x04past\x18\v \x01(\fR\x04past\x12\x16\n" +
-	"\x06format\x18\f \x01(\x04R\x06formatJ\x04\b\n" +
+	"\x06format\x18\f \x01(\x04R\x06format\x12\x16\n" +
+	"\x06region\x18\r \x01(\tR\x06regionJ\x04\b\n" +
 	"\x10\v\"\x92\x02\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
@@ -4115,14 +4308,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x06outrun\x18\t \x01(\bR\x06outrun\"3\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
-	"\x05range\x18\x02 \x01(\x04R\x05range\"\x93\x01\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\"\xb2\x01\n" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
 	"\x06except\x18\x02 \x03(\x04R\x06except\x12\x1b\n" +
 	"\tcaught_up\x18\t \x01(\bR\bcaughtUp\x12)\n" +
 	"\x04from\x18\n" +
-	" \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xe2\x02\n" +
+	" \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\x12\x1d\n" +
+	"\n" +
+	"with_rules\x18< \x01(\bR\twithRules\"\x9d\x03\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -4135,13 +4330,16 @@ const file_admin_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x19\n" +
 	"\bhas_gaps\x18\n" +
 	" \x01(\bR\ahasGaps\x12)\n" +
-	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04nextJ\x04\b\t\x10\n" +
-	"\"T\n" +
+	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x12\x14\n" +
+	"\x05rules\x18< \x01(\fR\x05rules\x12#\n" +
+	"\rrules_version\x18= \x01(\x03R\frulesVersionJ\x04\b\t\x10\n" +
+	"\"l\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xbd\x01\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x16\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\"\xbd\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4158,7 +4356,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ajoining\x18\x04 \x01(\bR\ajoining\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\";\n" +
 	"\x0eSummaryRequest\x12)\n" +
-	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\x93\x06\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xf7\x06\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -4184,8 +4382,11 @@ const file_admin_proto_rawDesc = "" +
 	"\bid_bytes\x18\x1e \x01(\x03R\aidBytes\x12D\n" +
 	"\x10ids_outgrow_disk\x18\x1f \x01(\v2\x1a.larch.admin.v1.IDForecastR\x0eidsOutgrowDisk\x12+\n" +
 	"\x05build\x182 \x01(\v2\x15.larch.admin.v1.BuildR\x05build\x12)\n" +
-	"\x04next\x183 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x121\n" +
-	"\ahistory\x18< \x01(\v2\x17.larch.admin.v1.HistoryR\ahistory\"n\n" +
+	"\x04next\x183 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x12\x1b\n" +
+	"\thas_rules\x18< \x01(\bR\bhasRules\x12 \n" +
+	"\vrearranging\x18= \x01(\rR\vrearranging\x12#\n" +
+	"\rrule_obstacle\x18> \x01(\tR\fruleObstacle\x121\n" +
+	"\ahistory\x18? \x01(\v2\x17.larch.admin.v1.HistoryR\ahistory\"n\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\twindow_ns\x18\x02 \x01(\x03R\bwindowNs\x12\x17\n" +
@@ -4337,7 +4538,17 @@ const file_admin_proto_rawDesc = "" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xca\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa0\x01\n" +
+	"\n" +
+	"RuleChange\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x1a\n" +
+	"\btogether\x18\x03 \x01(\bR\btogether\x12\x12\n" +
+	"\x04home\x18\x04 \x03(\fR\x04home\x12\x18\n" +
+	"\asurvive\x18\x05 \x01(\tR\asurvive\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x03R\aversion\"/\n" +
+	"\x0fRuleChangeReply\x12\x1c\n" +
+	"\tovertaken\x18\x01 \x01(\bR\tovertaken\"\xca\x01\n" +
 	"\tTokenList\x12-\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x15.larch.admin.v1.TokenR\x06tokens\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +
@@ -4373,7 +4584,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12StrayMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x80\x0f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x89\x10\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -4402,6 +4613,9 @@ const file_admin_proto_rawDesc = "" +
 	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12J\n" +
 	"\fListSettings\x12\x1d.larch.admin.v1.SettingFilter\x1a\x1b.larch.admin.v1.SettingList\x12G\n" +
 	"\rChangeSetting\x12\x1d.larch.admin.v1.SettingChange\x1a\x17.larch.admin.v1.Setting\x12I\n" +
+	"\n" +
+	"ChangeRule\x12\x1a.larch.admin.v1.RuleChange\x1a\x1f.larch.admin.v1.RuleChangeReply\x12<\n" +
+	"\fRecheckRules\x12\x15.larch.admin.v1.Empty\x1a\x15.larch.admin.v1.Empty\x12I\n" +
 	"\x0fFinalizeUpgrade\x12\x1f.larch.admin.v1.FinalizeRequest\x1a\x15.larch.admin.v1.Empty\x12>\n" +
 	"\n" +
 	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12J\n" +
@@ -4423,7 +4637,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
@@ -4478,14 +4692,16 @@ var file_admin_proto_goTypes = []any{
 	(*SettingList)(nil),      // 50: larch.admin.v1.SettingList
 	(*Setting)(nil),          // 51: larch.admin.v1.Setting
 	(*SettingChange)(nil),    // 52: larch.admin.v1.SettingChange
-	(*TokenList)(nil),        // 53: larch.admin.v1.TokenList
-	(*Token)(nil),            // 54: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 55: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 56: larch.admin.v1.PutTokenReply
-	nil,                      // 57: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 58: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 59: larch.admin.v1.PutTokenReply.RemovedAtEntry
-	nil,                      // 60: larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	(*RuleChange)(nil),       // 53: larch.admin.v1.RuleChange
+	(*RuleChangeReply)(nil),  // 54: larch.admin.v1.RuleChangeReply
+	(*TokenList)(nil),        // 55: larch.admin.v1.TokenList
+	(*Token)(nil),            // 56: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 57: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 58: larch.admin.v1.PutTokenReply
+	nil,                      // 59: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 60: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 61: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	nil,                      // 62: larch.admin.v1.PutTokenReply.StrayMachinesEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -4514,16 +4730,16 @@ var file_admin_proto_depIdxs = []int32{
 	39, // 23: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
 	42, // 24: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
 	19, // 25: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	57, // 26: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	59, // 26: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
 	43, // 27: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
 	43, // 28: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
 	43, // 29: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
 	51, // 30: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	54, // 31: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	58, // 32: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	56, // 31: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	60, // 32: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
 	18, // 33: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	59, // 34: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	60, // 35: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	61, // 34: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	62, // 35: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
 	2,  // 36: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
 	12, // 37: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
 	13, // 38: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
@@ -4548,42 +4764,46 @@ var file_admin_proto_depIdxs = []int32{
 	47, // 57: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
 	49, // 58: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
 	52, // 59: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	25, // 60: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 61: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	55, // 62: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 63: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 64: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 65: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 66: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 67: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	17, // 68: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	22, // 69: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	29, // 70: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	31, // 71: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	35, // 72: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	35, // 73: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	41, // 74: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	37, // 75: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 76: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	45, // 77: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 78: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 79: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 80: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 81: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 82: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 83: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 84: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 85: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	48, // 86: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	50, // 87: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	51, // 88: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	2,  // 89: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	53, // 90: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	56, // 91: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 92: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 93: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	65, // [65:94] is the sub-list for method output_type
-	36, // [36:65] is the sub-list for method input_type
+	53, // 60: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
+	2,  // 61: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
+	25, // 62: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 63: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	57, // 64: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 65: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 66: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 67: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 68: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 69: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 70: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	22, // 71: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	29, // 72: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	31, // 73: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	35, // 74: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	35, // 75: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	41, // 76: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	37, // 77: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 78: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	45, // 79: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 80: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 81: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 82: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 83: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 84: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 85: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 86: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 87: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	48, // 88: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	50, // 89: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	51, // 90: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	54, // 91: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
+	2,  // 92: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
+	2,  // 93: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	55, // 94: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	58, // 95: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 96: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 97: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	67, // [67:98] is the sub-list for method output_type
+	36, // [36:67] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
 	36, // [36:36] is the sub-list for extension extendee
 	0,  // [0:36] is the sub-list for field type_name
@@ -4600,7 +4820,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   61,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
