@@ -19,6 +19,7 @@ type Status struct {
 	Bytes      int64 // of rows, holds, carts and ids
 	SplitBytes int64 // of rows, live holds and carts
 	Estimated  bool  // both are guesses, after a split, until Measure
+	DiskBytes  int64 // about what a snapshot of it takes on disk, with its history
 	Holds      int
 	Format     formats.Version
 	// AwaitingSave counts the committed entries that a follower is leaving to its leader's next save.
@@ -70,6 +71,7 @@ func (g *group) status() Status {
 		Bytes: a.size(), SplitBytes: a.splitSize(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
 		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
 		Loads: g.traffic.loads.Load(), Effort: a.effort.total(g.host.cfg.Runtime.Now()),
+		DiskBytes:    a.packedSize() + a.historySize(),
 		AwaitingSave: a.awaitingSave.Load(), StaysFrozen: g.parking.overdue.Load(), Format: g.Format(),
 	}
 	g.stepping.Lock()
@@ -112,7 +114,8 @@ type Stats struct {
 	Reads, Writes            uint64 // commands served since the process started
 
 	Applied   uint64 // writes, by leaders and followers
-	Lookups   uint64 // that had to read a page from its file
+	Lookups   uint64 // searches of saved runs
+	PageReads uint64 // that those made of files
 	DiskReads uint64
 
 	BufferPoolBytes int64
@@ -134,8 +137,8 @@ func (h *Host) Stats() Stats {
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total, DiskShort: disk.RoomFor(datadir.Keeping) < 0,
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: h.counts.reads.Load(), Writes: h.counts.writes.Load(),
-		Applied: h.env.Requests.Load(), Lookups: h.cfg.Store.State.PageReads(), DiskReads: diskReads,
-		BufferPoolBytes: h.cfg.Store.State.BufferPoolBytes(),
+		Applied: h.env.Requests.Load(), Lookups: h.cfg.Store.State.Lookups(), DiskReads: diskReads,
+		PageReads: h.cfg.Store.State.PageReads(), BufferPoolBytes: h.cfg.Store.State.BufferPoolBytes(),
 	}
 }
 

@@ -17,7 +17,11 @@ import (
 // serve has the files among some runs served, and their pages loaded if warm is set.
 func serve(f *Folder, runs []*Run, warm bool) {
 	files := slices.DeleteFunc(slices.Clone(runs), func(r *Run) bool { return !r.InFile() })
-	f.Serve(files, func(int) {})
+	var uses []Use
+	for _, r := range files {
+		uses = append(uses, Use{Run: r, Class: bufferpool.Lasting, Served: true})
+	}
+	f.SetUses(uses, func(int) {})
 	for _, r := range files {
 		r.WarmIndex(bufferpool.Lasting)
 		for offset := int64(0); warm && offset < r.PageBytes(); offset += WarmBytes {
@@ -27,13 +31,28 @@ func serve(f *Folder, runs []*Run, warm bool) {
 }
 
 func findAll(f *Folder, runs []*Run, keys []string) []Lookup {
-	stack, lookups := f.NewStack(new(StackCache), nil, runs, len(runs)%2 == 1), make([]Lookup, len(keys))
+	stack, lookups := f.NewStack(new(StackCache), nil, runs), make([]Lookup, len(keys))
 	for i, key := range keys {
 		lookups[i] = Lookup{Stack: stack, Key: []byte(key), Hash: Hash([]byte(key))}
 	}
 	new(Finder).Find(lookups, true)
 	f.pool.Maintain()
 	return lookups
+}
+
+func TestAFoldedFilterAdmitsAllItsKeysWhateverItsSize(t *testing.T) {
+	for keys := int64(1); keys < 200; keys++ {
+		filter, probes := newFilter(nil, keys), make([]Probe, keys)
+		for i := range probes {
+			probes[i] = NewProbe(Hash(fmt.Append(nil, keys, i)))
+			filter.add(probes[i])
+		}
+		for len(filter) > 0 {
+			if filter = filter.folded(); slices.ContainsFunc(probes, func(p Probe) bool { return !filter.MayHold(p) }) {
+				t.Fatalf("a filter of %d keys has lost one, as it was folded to %d bytes", keys, len(filter))
+			}
+		}
+	}
 }
 
 func TestAFinderAgreesWithAMapWhereverThePagesAre(t *testing.T) {
@@ -109,7 +128,7 @@ func TestAKeyIsFoundAmongFilesWhoseFirstKeysBeginAlike(t *testing.T) {
 		lookups = append(lookups, Lookup{Key: []byte(first), Hash: Hash([]byte(first))})
 	}
 	for i := range lookups {
-		lookups[i].Stack = f.NewStack(new(StackCache), nil, runs, true)
+		lookups[i].Stack = f.NewStack(new(StackCache), nil, runs)
 	}
 	new(Finder).Find(lookups, true)
 	for _, l := range lookups {
