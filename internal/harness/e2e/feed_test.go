@@ -239,7 +239,8 @@ func TestOneRangeKeepsAsMuchHistoryAsTheDiskAllowsAndStatusSaysHowMuch(t *testin
 	const values, valueBytes = 300, 1 << 20
 	free := filepath.Join(t.TempDir(), "free")
 	must(t, os.WriteFile(free, fmt.Append(nil, 100<<30), 0o600))
-	c := start(t, devcluster.Config{Nodes: 1, Flags: []string{"--tune", "free-bytes-file=" + free}})
+	flags := []string{"--tune", "free-bytes-file=" + free, "--tune", "save-period=200ms", "--tune", "flush-period=1s"}
+	c := start(t, devcluster.Config{Nodes: 1, Flags: flags})
 	cursor := c.send("FEED.START", "", "")
 	c.script("STOCK.ADD sku 5 delivery -> 5")
 	for i := range values {
