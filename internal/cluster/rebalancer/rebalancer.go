@@ -91,6 +91,8 @@ type Config struct {
 	Governor  *leadership.Governor
 	Observer  observe.Observer
 	Logger    *slog.Logger
+	// Processors describes the node's cores as they are now. It must not block.
+	Processors func() liveness.Processors
 	Tuning
 }
 
@@ -225,6 +227,7 @@ func (s *Rebalancer) round() {
 	s.surveyor.round(led)
 	s.splitter.round(led)
 	s.merger.round(led)
+	s.leaders.round(led)
 	s.followsRules = s.surveyor.report(led)
 	if !s.cfg.Still && !s.cfg.Host.Stats().Leaving {
 		s.mover.scatter(led)

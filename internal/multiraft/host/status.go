@@ -7,7 +7,6 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
@@ -33,6 +32,7 @@ type Status struct {
 
 	Reads, Writes uint64 // commands served here since the process started
 	Loads         uint64 // those of them that belong to imports
+	CartWrites    uint64 // those of the Writes that belong to carts and adjustments
 	// Effort is the time that workers have spent applying its entries since then. One worker cannot do more than a
 	// second of that a second.
 	Effort time.Duration
@@ -70,7 +70,8 @@ func (g *group) status() Status {
 	s := Status{
 		Bytes: a.size(), SplitBytes: a.splitSize(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
 		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
-		Loads: g.traffic.loads.Load(), Effort: a.effort.total(g.host.cfg.Runtime.Now()),
+		Loads: g.traffic.loads.Load(), CartWrites: g.traffic.cartWrites.Load(),
+		Effort:       a.effort.total(g.host.cfg.Runtime.Now()),
 		DiskBytes:    a.packedSize() + a.historySize(),
 		AwaitingSave: a.awaitingSave.Load(), StaysFrozen: g.parking.overdue.Load(), Format: g.Format(),
 	}
@@ -147,6 +148,3 @@ func (h *Host) Refused(why command.Status) uint64 { return h.admission.Refused(w
 
 // Refusals counts the writes that the ranges led here have answered with a refusal, but for those of carts that waited.
 func (h *Host) Refusals() *command.Refusals { return &h.counts.refusals }
-
-// Admission returns the node's controller, for its router.
-func (h *Host) Admission() *admission.Controller { return h.admission }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 )
 
 const (
@@ -15,6 +17,9 @@ const (
 	slowTransferLimit = time.Second
 	// abdicateAfter is how long a leader whose disk has stalled may get nothing applied, and find no transferee.
 	abdicateAfter = 3 * time.Second
+	// transferTrips of the transferee's round trips are added to those limits: one for the entries that are in flight,
+	// one for the last entry, and one to spare.
+	transferTrips = 3
 )
 
 // transfer is a leader's attempt to pass its leadership on. Writes wait meanwhile, and are then redirected.
@@ -41,7 +46,7 @@ func (l *leadership) transferring() bool { return l.transfer.to != 0 }
 func (l *leadership) eligible(f *follower) bool {
 	r, n := l.r, l.r.host.Neighbour(f.Node)
 	// Writes will wait for the transferee, so it must be no further behind than what is in flight.
-	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.catchUp.busy(r.now)
+	abreast := f.match+2*(maxUncommitted+spareEntries(f.roundTrip)) >= r.log.Commit && !f.catchUp.busy(r.now)
 	isNear := l.current(f) && abreast || l.isBeingReplaced() && l.keepsUp(f)
 	// On a disk that stalls on and off its election would take seconds, and it would soon pass the leadership back.
 	steady := r.now >= n.SteadyAt || r.host.Health().Leaving
@@ -72,32 +77,45 @@ func (l *leadership) beginTransfer(f *follower) {
 	}
 }
 
-// seekTransferee picks a follower that had better lead, if this node is unfit, uninformed, short of disk space, at one end of a dead link, or slow.
-// The order differs from range to range. Those reasons count in that order, and no node transfers to its like,
-// so leaderships cannot go round.
+// seekTransferee passes the leadership on if this node is ailing, to the healthier follower that is nearest to the range's
+// home. Among equals, the order differs from range to range.
 func (l *leadership) seekTransferee() {
 	r, own := l.r, l.r.host.Health()
-	if !own.Ailing() || own.Leaving && !own.Stalled && l.awaitsTurnToLeave() {
+	if !own.Ailing() || !own.Stalled && r.host.IsHandingOver() {
 		return
 	}
+	var best *follower
 	for i := range l.followers {
 		f := &l.followers[(i+int(r.desc.ID%8))%len(l.followers)]
-		n := r.host.Neighbour(f.Node)
-		better := own.Unfit() || (own.Uninformed || !n.Uninformed) && l.compareDisk(f) > 0 ||
-			!n.Uninformed && (own.Uninformed || own.DeadLink && !n.DeadLink) || own.Slow != "" && !n.Hampered()
-		if better && l.eligible(f) {
-			l.beginTransfer(f)
-			r.event(observe.TransferForAilment)
-			return
+		if l.isHealthier(f, own) && l.eligible(f) && (best == nil || r.host.HomeRank(f.Node) < r.host.HomeRank(best.Node)) {
+			best = f
 		}
+	}
+	if best == nil {
+		return
+	}
+	if l.beginTransfer(best); l.transferring() && own.Leaving {
+		r.event(observe.TransferForStop)
+	} else if l.transferring() {
+		r.event(observe.TransferForAilment)
 	}
 }
 
-// awaitsTurnToLeave reports whether a leader whose node is stopping should lead a little longer. An idle one never does.
-func (l *leadership) awaitsTurnToLeave() bool {
-	r := l.r
-	r.election.leaveAt = cmp.Or(r.election.leaveAt, r.now+r.turnWithin(leaveSpread))
-	return r.now < r.election.leaveAt && !l.quiesced()
+// isHealthier reports whether a follower's node is free of what ails this one. The ailments count in this order: unfit,
+// uninformed, short of disk space, at a dead link, slow. No node transfers to its like, so leaderships cannot go round.
+func (l *leadership) isHealthier(f *follower, own health.State) bool {
+	n := l.r.host.Neighbour(f.Node)
+	switch {
+	case own.Unfit():
+		return true
+	case own.Uninformed != n.Uninformed:
+		return own.Uninformed
+	case l.compareDisk(f) > 0:
+		return true
+	case n.Uninformed:
+		return false
+	}
+	return own.DeadLink && !n.DeadLink || own.Slow != "" && !n.Hampered()
 }
 
 // advanceTransfer carries a transfer forward, and starts one if this node should not lead.
@@ -111,6 +129,9 @@ func (l *leadership) advanceTransfer() {
 		l.seekTransferee()
 	}
 	f := l.follower(t.to)
+	if f != nil {
+		limit = roundtrip.Wait{Near: limit, Trips: transferTrips}.At(f.roundTrip)
+	}
 	// The last entry waits for the sync that is under way, and then for its own. To flee a stall for a disk as slow is worth that only if it lasts.
 	switch {
 	case f == nil:
