@@ -16,15 +16,11 @@ const (
 	// leastRate is the commands a second below which the shortest period gathers too few to be any use.
 	// Each period that is twice as long needs twice as many.
 	leastRate = 2000
-	// Each longer period is on trial for one review. The commands may come from a few callers who each wait for their
-	// answers. Rounds would slow those, and the rate shows it.
-	//
-	// Below ampleRate, which doubles likewise, the machine may be busy with something else, so the rate alone decides.
-	// Above it, the callers would have to send many commands at once, as in a pipeline or a read of many keys. A surge
-	// can also lower the rate, since overloaded callers hold back. So the processors must have time to spare as well.
+	// Below ampleRate, which doubles likewise, a period is only on trial. Such a rate may come from a few callers who each
+	// wait for their answer, on a machine that is busy with something else. Rounds would slow them, and the rate shows it.
 	ampleRate = 16_000
-	// A node waits so long after a trial that has failed. At an ample rate it may soon need rounds for other callers.
-	retrialAfter, ampleRetrialAfter = 50 * reviewPeriod, 10 * reviewPeriod
+	// retrialAfter is how long a node waits after a trial that has lowered its rate. A trial lasts for one review.
+	retrialAfter = 50 * reviewPeriod
 	// stickiness is the share of the rate at which a period began, below which it may end at once.
 	stickiness = 0.75
 	// dwell is how long it lasts otherwise. A longer period lowers the use of the processors, which is thus no proof
@@ -58,9 +54,7 @@ type Node struct {
 	roseRate  float64       // the commands a second then
 	lastRate  float64
 	trialRate float64 // that before the present period, if the next review is to judge it; otherwise zero
-	// trialIsAmple says whether that rate was ample. What a trial at one kind of rate has shown says nothing of the other.
-	trialIsAmple              bool
-	retrialAt, ampleRetrialAt time.Duration
+	retrialAt time.Duration
 }
 
 // NewNode returns the Ticker of a node. Unless busyRate is zero, the node works in rounds from so many commands a
@@ -110,26 +104,16 @@ func (n *Node) try(wanted int, now time.Duration, rate float64) (rung int) {
 	before, steadyRate := n.trialRate, min(rate, n.lastRate)
 	n.trialRate, n.lastRate = 0, rate
 	if rate < stickiness*before {
-		if !n.trialIsAmple {
-			n.retrialAt = now + retrialAfter
-			return min(wanted, n.rung-1)
-		}
-		if hasTimeToSpare := n.lastShare <= rungs[n.rung-1].longerAbove; hasTimeToSpare {
-			n.ampleRetrialAt = now + ampleRetrialAfter
-			return min(wanted, n.rung-1)
-		}
+		n.retrialAt = now + retrialAfter
+		return min(wanted, n.rung-1)
 	}
-	if wanted <= n.rung {
+	if needsTrial := wanted > max(n.rung, n.rungForRate(rate/ampleRate)); !needsTrial {
 		return wanted
 	}
-	isAmple, retrialAt := wanted <= n.rungForRate(rate/ampleRate), n.retrialAt
-	if isAmple {
-		retrialAt = n.ampleRetrialAt
-	}
-	if now < retrialAt {
+	if now < n.retrialAt {
 		return n.rung
 	}
-	n.trialRate, n.trialIsAmple = steadyRate, isAmple
+	n.trialRate = steadyRate
 	return wanted
 }
 

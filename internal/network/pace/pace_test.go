@@ -108,38 +108,6 @@ func TestRoundsDoNotSlowCallersWhoWaitForTheirAnswers(t *testing.T) {
 	}
 }
 
-func TestRoundsDoNotSlowAFewCallersWhoSendManyCommandsAtOnce(t *testing.T) {
-	const callers, keys, roundTrip, step, length = 8, 200, 600 * time.Microsecond, 30 * time.Millisecond, time.Minute
-	b, answered := newBench(), 0
-	n := NewNode(b.rt, b.clock, DefaultBusyRate)
-	n.Follow(func() float64 { return roundTrip.Seconds() / max(roundTrip, n.Period()).Seconds() })
-	for range length / step {
-		commands := callers * keys * int(step/max(roundTrip, n.Period()))
-		n.Count(commands)
-		answered += commands
-		b.Run(step)
-	}
-	if most := callers * keys * int(length/roundTrip); answered < most*9/10 {
-		t.Errorf("the callers had %d answers, and would have %d without rounds", answered, most)
-	}
-}
-
-func TestAnOverloadedNodeKeepsItsRoundsThoughItsCallersHoldBack(t *testing.T) {
-	b := newBench()
-	n := NewNode(b.rt, b.clock, DefaultBusyRate)
-	n.Follow(func() float64 { return 1 })
-	for range 200 {
-		before := n.Period()
-		n.Count(map[time.Duration]int{0: 8000, shortestPeriod: 4000, LongestPeriod: 2000}[before])
-		if b.Run(10 * time.Millisecond); n.Period() < before {
-			t.Fatalf("the period has fallen from %v to %v", before, n.Period())
-		}
-	}
-	if n.Period() != LongestPeriod {
-		t.Errorf("the period is %v", n.Period())
-	}
-}
-
 func TestABriefBurstOfWorkBeginsNoRounds(t *testing.T) {
 	b, reviews := newBench(), 0
 	n := NewNode(b.rt, b.clock, DefaultBusyRate)

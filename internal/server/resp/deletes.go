@@ -20,7 +20,7 @@ func parseDel(t *task, keys []string) error {
 		return nil
 	}
 	named := make(map[string]bool, len(keys))
-	t.makeRoom(len(keys))
+	t.parts = make([]part, 0, len(keys))
 	for _, key := range keys {
 		if !named[key] { // a second part would queue behind the first, which waits for it
 			named[key] = true

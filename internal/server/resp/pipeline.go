@@ -36,7 +36,6 @@ const (
 type task struct {
 	parts   []part // one for each key
 	one     [1]part
-	many    *[]part       // the partsPool's, if parts lie in it
 	waiting int           // parts without an outcome
 	arrived time.Time     // its deadline runs from then
 	stamp   ticks.Tick    // from the connection's gate
@@ -79,17 +78,7 @@ func (p *part) waits() bool { return p.needs > 0 || p.look == lookIsDone }
 var (
 	taskPool  = sync.Pool{New: func() any { return new(task) }}
 	queuePool = sync.Pool{New: func() any { return new(keyQueue) }}
-	partsPool = sync.Pool{New: func() any { return new([]part) }} // of empty slices, whose capacity is zeroed
 )
-
-// makeRoom readies a task that has no parts for so many.
-func (t *task) makeRoom(parts int) {
-	t.many = partsPool.Get().(*[]part)
-	if cap(*t.many) < parts || cap(*t.many) > 2*parts { // the connection's account pays for no more
-		*t.many = make([]part, 0, parts)
-	}
-	t.parts = *t.many
-}
 
 // add gives t a part. All must be added before t enters a pipeline.
 func (t *task) add(key string, c command.Command) {
@@ -105,10 +94,6 @@ func (t *task) add(key string, c command.Command) {
 func (t *task) writes() bool { return len(t.parts) > 0 && t.parts[0].command.Op.Writes() }
 
 func (t *task) release() {
-	if t.many != nil {
-		clear((*t.many)[:cap(*t.many)])
-		partsPool.Put(t.many)
-	}
 	*t = task{}
 	taskPool.Put(t)
 }

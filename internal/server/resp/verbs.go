@@ -118,7 +118,7 @@ func integer(text, what string) (int64, error) {
 func eachKey(op command.Op) func(*task, []string) error {
 	return func(t *task, keys []string) error {
 		if len(keys) > 1 {
-			t.makeRoom(len(keys))
+			t.parts = make([]part, 0, len(keys))
 		}
 		for _, key := range keys {
 			t.add(key, command.Command{Op: op})
