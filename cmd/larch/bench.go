@@ -10,6 +10,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/bench/target"
 )
@@ -21,6 +22,7 @@ func init() {
 type benchCmd struct {
 	benchClusterFlags
 	benchFaultFlags
+	benchRegionFlags
 
 	Keys      int64  `group:"Catalogue" help:"Number of stock keys." default:"1000000"`
 	Ranges    int    `group:"Catalogue" help:"Split the keys into this many ranges before loading. By default 48. For larchmont it implies --no-rule, whose default is at least one for 500,000 keys."`
@@ -124,7 +126,7 @@ func (c *benchCmd) Validate() error {
 	if err := c.config().Validate(); err != nil {
 		return err
 	}
-	return c.validateFaults()
+	return cmp.Or(c.validateRegions(), c.validateFaults())
 }
 
 func (c *benchCmd) larchmont() bool { return bench.Profile(c.Profile) == bench.Larchmont }
@@ -134,6 +136,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		return c.merge()
 	}
 	c.IDWindow, c.Clients = cmp.Or(c.IDWindow, bench.ScaledIDWindow(c.TimeScale)), cmp.Or(c.Clients, bench.LarchmontClients)
+	c.BindClients = c.BindClients || c.callsFromHomes()
 	cluster, err := c.open(ctx, c.faults())
 	if err != nil {
 		return err
@@ -281,6 +284,8 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster, as clusterFl
 		return target.DialGRPC(as.Addr, connections, as.Certs.config, as.Token)
 	case c.Via == "grpc-frames":
 		return target.DialFrames(as.Addr, connections, as.Certs.config, as.Token)
+	case c.callsFromHomes():
+		return c.dialFromHomes(ctx, cluster.local, as)
 	case c.Via == "client" && c.larchmont():
 		return target.DialCallers(ctx, as.dial, (connections+c.Shards-1)/c.Shards, cmp.Or(c.Deadline, bench.Deadline))
 	case c.Via == "client":
@@ -314,7 +319,12 @@ func (c *benchCmd) load(ctx context.Context, cluster *benchCluster, b *bench.Ben
 // arrange makes a cluster ready for a catalogue that is about to be loaded. Whatever the shop asks of a cluster's
 // operator belongs here. The nodes may split and merge its ranges later.
 func (c *benchCmd) arrange(ctx context.Context, cluster *benchCluster, catalogue bench.Catalogue) error {
-	keys, err := target.Layout{NoRule: c.NoRule, Ranges: c.Ranges}.Arrange(ctx, cluster.admin, catalogue, os.Stderr)
+	layout := target.Layout{NoRule: c.NoRule, Ranges: c.Ranges}
+	if len(c.Regions) > 0 {
+		layout.Geography = cluster.local.Geography()
+		layout.Survive, _ = keyrules.ParseSurvival(c.Survive) // kong has checked it
+	}
+	keys, err := layout.Arrange(ctx, cluster.admin, catalogue, os.Stderr)
 	if err != nil {
 		return err
 	}

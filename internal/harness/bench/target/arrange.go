@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/geography"
 	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
@@ -18,6 +19,10 @@ import (
 type Layout struct {
 	NoRule bool // cut a shop into equal ranges too
 	Ranges int  // how many of those; it implies NoRule
+
+	// Geography, if it has regions, gives the stores homes in those, in turn.
+	Geography geography.Geography
+	Survive   keyrules.Survival // goes with those homes
 }
 
 // Arrange sets the rule that a catalogue is to have, if any, and returns where to split before it is loaded.
@@ -31,6 +36,9 @@ func (l Layout) Arrange(
 	}
 	rules, err := operator.Rules(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := l.giveHomes(ctx, operator, catalogue); err != nil {
 		return nil, err
 	}
 	if l.NoRule || l.Ranges != 0 {
@@ -48,4 +56,17 @@ func (l Layout) Arrange(
 		return equal, nil
 	}
 	return catalogue.StorePrefixes(), err
+}
+
+func (l Layout) giveHomes(ctx context.Context, operator *adminclient.Client, catalogue bench.Catalogue) error {
+	if len(l.Geography.Regions) == 0 {
+		return nil
+	}
+	for store := range catalogue.Stores {
+		home := keyrules.Placement{Home: []string{l.Geography.Region(int(store))}, Survive: l.Survive}
+		if _, err := operator.SetRule(ctx, keyrules.Rule{Prefix: catalogue.StorePrefix(store), Placement: home}); err != nil {
+			return fmt.Errorf("giving a store its home: %w", err)
+		}
+	}
+	return nil
 }

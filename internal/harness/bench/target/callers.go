@@ -25,7 +25,14 @@ type Callers struct {
 
 // DialCallers opens so many clients, for callers who give each attempt that long.
 func DialCallers(ctx context.Context, dial Dialer, clients int, deadline time.Duration) (*Callers, error) {
-	all, err := dialMany(ctx, dial, clients)
+	return DialEachCaller(ctx, func(int) Dialer { return dial }, clients, deadline)
+}
+
+// DialEachCaller is DialCallers for clients that differ, as in where they are.
+func DialEachCaller(
+	ctx context.Context, dialer func(client int) Dialer, clients int, deadline time.Duration,
+) (*Callers, error) {
+	all, err := dialMany(ctx, dialer, clients)
 	if err != nil {
 		return nil, err
 	}

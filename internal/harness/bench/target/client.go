@@ -25,17 +25,17 @@ func Dial(ctx context.Context, addrs []string) (Client, error) {
 
 // DialWith is Dial for a caller that has options of its own, such as credentials.
 func DialWith(ctx context.Context, dial Dialer) (Client, error) {
-	return dialMany(ctx, dial, bench.DefaultLanes())
+	return dialMany(ctx, func(int) Dialer { return dial }, bench.DefaultLanes())
 }
 
 // Dialer opens one client.
 type Dialer func(context.Context, ...client.Option) (*client.Client, error)
 
-func dialMany(ctx context.Context, dial Dialer, clients int) (Client, error) {
+func dialMany(ctx context.Context, dialer func(client int) Dialer, clients int) (Client, error) {
 	const unlimited = 1 << 30 // the generator bounds what is in flight
 	var t Client
-	for range clients {
-		c, err := dial(ctx, client.WithMaxPending(unlimited))
+	for i := range clients {
+		c, err := dialer(i)(ctx, client.WithMaxPending(unlimited))
 		if err != nil {
 			t.Close()
 			return nil, err
