@@ -31,6 +31,29 @@ func newFilter(old Filter, keys int64) Filter {
 	return f
 }
 
+// maxFolds is how often a filter is worth folding. It errs for one key in twenty after one fold, and for one in four
+// after two.
+const maxFolds = 2
+
+// foldable enlarges a filter that has no keys yet, so that it can be folded maxFolds times.
+func (f Filter) foldable() Filter {
+	const multipleBytes = 8 << maxFolds
+	return append(f, make([]byte, -len(f)&(multipleBytes-1))...)
+}
+
+// folded returns a filter of half the size that admits all the keys which f does. A key's word is chosen by the highest
+// bits of its hash, so each two neighbours become one. If f has an odd number of words, the result is empty.
+func (f Filter) folded() Filter {
+	if len(f)%16 != 0 {
+		return nil
+	}
+	half := make(Filter, len(f)/2)
+	for at := 0; at < len(half); at += 8 {
+		binary.LittleEndian.PutUint64(half[at:], binary.LittleEndian.Uint64(f[2*at:])|binary.LittleEndian.Uint64(f[2*at+8:]))
+	}
+	return half
+}
+
 // Probe is a key's Hash, and the bits that it has in any Filter.
 type Probe struct{ hash, mask uint64 }
 
@@ -39,20 +62,23 @@ func NewProbe(hash uint64) Probe {
 	return Probe{hash, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)}
 }
 
-func (f Filter) word(p Probe) []byte {
+// filterWord is the part of a Filter that has all of some key's bits.
+type filterWord [8]byte
+
+func (w *filterWord) admits(p Probe) bool { return binary.LittleEndian.Uint64(w[:])&p.mask == p.mask }
+
+func (f Filter) word(p Probe) *filterWord {
 	i, _ := bits.Mul64(p.hash, uint64(len(f)/8))
-	return f[8*i:]
+	return (*filterWord)(f[8*i:])
 }
 
 func (f Filter) add(p Probe) {
-	word := f.word(p)
+	word := f.word(p)[:]
 	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|p.mask)
 }
 
-// MayHold reports whether a key may have been added. Look-ups are much slower if it is too long to be inlined.
-func (f Filter) MayHold(p Probe) bool {
-	return len(f) == 0 || binary.LittleEndian.Uint64(f.word(p))&p.mask == p.mask
-}
+// MayHold reports whether a key may have been added.
+func (f Filter) MayHold(p Probe) bool { return len(f) == 0 || f.word(p).admits(p) }
 
 // index finds a key's page. It is searched as it lies on disk, so opening a run decodes nothing.
 //
