@@ -29,15 +29,6 @@ func (f *Fleet) takeRules(rec command.Record) {
 	f.RulesVersion = rec.Epoch
 }
 
-// CheckRuleChange says why the fleet's nodes could not meet the homes and the survival that next asks for, in words for
-// an operator. next is the fleet's rules after the one with this prefix has been set or removed.
-func (f *Fleet) CheckRuleChange(next keyrules.Set, prefix string) error {
-	if r, _ := next.Find(prefix); !r.Placement.IsZero() {
-		return errors.New("--home and --survive need regions, and no node has one")
-	}
-	return nil
-}
-
 // InheritRules returns the fleet's rules with those of a backup, and a sentence for each that it could not take whole.
 // The fleet's own rule for a prefix stays. A rule whose regions the fleet cannot give still keeps its keys together.
 func (f *Fleet) InheritRules(others keyrules.Set) (_ keyrules.Set, notes []string) {
