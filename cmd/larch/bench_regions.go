@@ -21,6 +21,8 @@ func (c *benchCmd) validateRegions() error {
 	switch {
 	case len(c.Regions)+len(c.RoundTrip) > 0 && !c.Local:
 		return errors.New("--regions and --round-trip need --local")
+	case c.faults().NeedsRegions() && len(c.Regions) < 3:
+		return errors.New("a --fault that strikes a region needs three --regions or more")
 	case c.Survive != "" && (len(c.Regions) == 0 || !c.larchmont()):
 		return errors.New("--survive needs --regions and --profile larchmont")
 	case c.callsFromHomes() && tooFewClients:

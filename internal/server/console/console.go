@@ -135,8 +135,9 @@ func (c *Console) inspect(w *watch, r *http.Request) any {
 	found.Start, found.End = legible(found.Start), legible(found.End)
 	return struct {
 		adminclient.Range
-		Why string `json:"why"`
-	}{found, trouble.Why}
+		Why  string   `json:"why"`
+		Home []string `json:"home"` // the regions from which it should be led, the most preferred first
+	}{found, trouble.Why, m.Directory.Fleet().PlacementOf(d).Home}
 }
 
 func rangeParameter(r *http.Request, name string) keyspace.RangeID {

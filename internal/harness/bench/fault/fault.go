@@ -42,6 +42,12 @@ var events = map[string]event{
 	"verify":    chore("verify", "verify"),
 	"backup":    (*Injector).backUp,
 	"rebuild":   (*Injector).rebuild,
+
+	"region-kill":   strike(lastRegion, "a region is killed", "it restarts", stage.Kill),
+	"region-freeze": strike(lastRegion, "a region is frozen", "it thaws", stage.Pause),
+	"region-cut":    strike(lastRegion, "a region is cut off from the others", "it is reconnected", stage.Partition),
+	"region-deaf":   strike(lastRegion, "a region cannot hear the others", "it hears again", stage.Deafen),
+	"region-mute":   strike(lastRegion, "the others cannot hear a region", "they hear it again", stage.Mute),
 }
 
 const (
@@ -75,6 +81,11 @@ func (c Config) Validate() error {
 		}
 	}
 	return nil
+}
+
+// NeedsRegions reports whether an event strikes a whole region.
+func (c Config) NeedsRegions() bool {
+	return slices.ContainsFunc(c.Names, func(name string) bool { return strings.HasPrefix(name, "region-") })
 }
 
 func (c Config) has(name string) bool { return slices.Contains(c.Names, name) }

@@ -34,7 +34,12 @@ func lastNode(nodes []node) []node { return nodes[len(nodes)-1:] }
 
 func lastZone(nodes []node) []node {
 	zone := nodes[len(nodes)-1].Zone
-	return slices.DeleteFunc(slices.Clone(nodes), func(n node) bool { return n.Zone != zone })
+	return slices.DeleteFunc(lastRegion(nodes), func(n node) bool { return n.Zone != zone })
+}
+
+func lastRegion(nodes []node) []node {
+	region := nodes[len(nodes)-1].Region
+	return slices.DeleteFunc(slices.Clone(nodes), func(n node) bool { return n.Region != region })
 }
 
 // strike returns the event that harms some nodes, heals them later, and times their catching up.

@@ -136,12 +136,21 @@ function showNodes({health, traffic, cores}) {
     ]), "Looking…");
 }
 
+const regionOf = node => view?.health.nodes?.find(n => n.id === node)?.region;
+
+function showHome({home, leader}) {
+  if (!home?.length) return [];
+  const region = regionOf(leader), isAway = region && region !== home[0];
+  return [h(isAway ? "p.warn" : "p.dim", {}, `Home: ${home.join(", then ")}${isAway ? `. It is now led from ${region}.` : ""}`)];
+}
+
 function showRange(r) {
   const names = Object.keys(marks), live = r.replicas.filter(p => p.live);
   const low = Math.min(...live.map(p => p.truncated)), span = Math.max(...live.map(p => p.commit)) - low || 1;
   const table = h("table", {}, row("th", ["Replica", ...names.map(name => h("th", {title: marks[name]}, dot(name), name))]));
   for (const p of r.replicas) {
-    const name = [`n${p.node} `, h("span.dim", {}, p.node === r.leader ? "leader" : p.learner ? "learner" : "")];
+    const role = p.node === r.leader ? "leader" : p.learner ? "learner" : "";
+    const name = [`n${p.node} `, h("span.dim", {}, [regionOf(p.node), role].filter(Boolean).join(" · "))];
     const stretch = (mark, i) => h("span", {style: `width: ${100 * (p[mark] - (p[names[i - 1]] ?? low)) / span}%; background: ${colour(mark)}`});
     table.append(row("td", [name, ...p.live ? names.map(mark => whole(p[mark])) : [h("td.bad", {colSpan: 4}, "no answer")]]),
       row("td", [h("td.log", {colSpan: 5}, h("div", {}, ...p.live ? names.map(stretch) : []))]));
@@ -150,7 +159,7 @@ function showRange(r) {
   $("range").replaceChildren(
     h("p.key", {}, r.id === 1 ? "the directory" : `${r.start || "(first key)"} up to ${r.end || "(the end)"}`),
     h("p.dim", {}, r.leader ? `${bytes(r.bytes)} · ${plural(r.holds, "hold")} · term ${r.term} · epoch ${r.epoch}` : `epoch ${r.epoch}`),
-    table, h(r.why ? "p.warn" : "p.dim", {}, r.why || "Every replica is current."));
+    ...showHome(r), table, h(r.why ? "p.warn" : "p.dim", {}, r.why || "Every replica is current."));
 }
 
 async function ask(path, parameters) {
