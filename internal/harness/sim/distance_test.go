@@ -205,3 +205,17 @@ func TestABusyRangeCanBeHandedToItsFarthestFollower(t *testing.T) {
 	}
 	t.Log(took[len(took)-1])
 }
+
+// Such a region goes on sending heartbeats, so only what those say shows the others that it leads in vain.
+func TestABusyRegionThatCannotHearIsGivenUpBeforeItsEchoesLapse(t *testing.T) {
+	t.Parallel()
+	c := newContinent(t, 1, 3)
+	east, central := c.home(0), c.home(1)
+	c.After(3*time.Second, func() { c.Cut(func(_, to *cluster.Machine) bool { return to == central }) })
+	c.After(4100*time.Millisecond, func() {
+		if east.Member().Liveness.Get(central.ID).Live {
+			t.Error("after 1.1 s, its nearest neighbour still counts it live")
+		}
+	})
+	c.trade(60, 5*time.Second, command.StockAdd, command.StockGet)
+}

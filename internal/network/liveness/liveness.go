@@ -403,7 +403,13 @@ func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 	if b.watching {
 		l.wantsUntil = now + interestLasts
 	}
-	if b.echoBoot == t.boot && b.echo >= l.resetAt {
+	switch {
+	case b.echoBoot != t.boot || b.echo < l.resetAt:
+	case l.RoundTrip > 0 && b.hurry && b.echo == l.echo.Sent:
+		// A distant neighbour has given us up, and has heard nothing since. We answer at once. Unless it echoes that,
+		// the link works only one way, and to wait out echoLimit as well would leave its ranges unserved for long.
+		l.liveUntil = min(l.liveUntil, now+probedGapLimit+l.resendTime())
+	default:
 		l.liveUntil, l.echo = max(l.liveUntil, b.echo+echoLimit+l.resendTime()), Echo{Node: l.node, Sent: b.echo, Directory: b.Directory}
 	}
 	if !l.Live && now <= l.liveUntil {
