@@ -34,8 +34,6 @@ func (f *Folder) Create(w *Writer) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Syncing as we go keeps one large write-back from delaying the log's syncs.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
 	blocks := spareBlocks.Get().(*bufio.Writer)
 	blocks.Reset(file)
 	return &File{folder: f, number: number, file: file, blocks: blocks, writer: w}, nil
@@ -61,7 +59,7 @@ func (f *File) Finish() (*Run, error) {
 
 // seal makes the file and its name durable, given how its last write ended. If it fails, the file is abandoned.
 func (f *File) seal(written error) error {
-	err := errors.Join(written, f.blocks.Flush(), f.file.Sync(), f.close(), syncDir(f.folder.fs, f.folder.dir))
+	err := errors.Join(written, f.blocks.Flush(), f.file.SyncData(), f.close(), syncDir(f.folder.fs, f.folder.dir))
 	if err != nil {
 		f.Abandon()
 	}
