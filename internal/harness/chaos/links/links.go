@@ -27,6 +27,9 @@ import (
 // chunkBytes is the most that a connection passes in one delay, so a slow link is a narrow one too.
 const chunkBytes = 32 << 10
 
+// dialLasts is longer than a node waits for the answer to its greeting.
+const dialLasts = 5 * time.Second
+
 // Impairment is something wrong with some links.
 type Impairment struct {
 	Affects func(from, to keyspace.NodeID) bool
@@ -156,7 +159,9 @@ func (n *Network) serve(dialler net.Conn, p *proxy) {
 	}
 	oneWay := n.distance(p, advertised)
 	time.Sleep(2 * oneWay) // for TCP's own handshake
-	hold()
+	if isPeer && !n.awaitDial(ctx, from, p.target.ID()) {
+		return
+	}
 	listener, err := net.Dial("tcp", p.target.Addr)
 	if err != nil {
 		return
@@ -167,6 +172,17 @@ func (n *Network) serve(dialler net.Conn, p *proxy) {
 		relay(dialler, n.delayed(ctx, listener, oneWay), hold)
 	})
 	relay(listener, n.delayed(ctx, incoming, oneWay), hold)
+}
+
+// awaitDial holds up a new connection as await does, and reports whether it is still worth making. Otherwise all the
+// dials of a long cut would arrive together when it heals, though their nodes gave up on them long ago.
+func (n *Network) awaitDial(ctx context.Context, from, to keyspace.NodeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, dialLasts)
+	defer cancel()
+	delay := n.await(ctx, from, to)
+	isAlive := ctx.Err() == nil
+	time.Sleep(delay)
+	return isAlive
 }
 
 // relay holds back the end of a connection like any byte of it.

@@ -59,3 +59,14 @@ func TestDistanceDelaysEachByteOnceAndDoesNotNarrowTheLink(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheLatestDialsOutlastACut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := New(geography.Geography{})
+		defer n.Close()
+		time.AfterFunc(dialLasts+time.Second, n.Impair(Impairment{Affects: from(1)}))
+		if first, second := n.awaitDial(t.Context(), 1, 2), n.awaitDial(t.Context(), 1, 2); first || !second {
+			t.Errorf("the early dial went through: %v; the late one: %v", first, second)
+		}
+	})
+}
