@@ -35,7 +35,7 @@ var _ = register([]bug{
 	{name: "further-writes-ignore-the-bounds", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/lines.go", " || !m.meta.Range.Contains(key)", ""},
 	}},
-	{name: "later-sale-passes-for-the-first", edits: []edit{
+	{name: "later-sale-passes-for-the-first", unit: "statemachine/apply", edits: []edit{
 		{cartLine, "r.WasPacked && !r.HasReceipts &&", "r.WasPacked &&"},
 	}},
 })
