@@ -17,7 +17,7 @@ milliseconds after some transfers, and by hours if one was idle before a power c
 | **Leap by whole tenths into the faster clock's tenth, and take the earlier of the two** | The same in general. But clocks that share a tenth need no rewriting, and holds are late only by the difference. |
 
 The leader times the merge so that close clocks do share a tenth. Settled ids are never rewritten. A leap with 19,900 live holds took 157 ms on an overloaded
-machine, so a merge that needs one is refused beyond 10,000.
+machine, so a merge that needed one was refused beyond 10,000. From format 11 such a range [skips beforehand](skipping-clocks.md).
 
 So a clock can now go back, by less than a tenth of a second. That had two consequences which we saw only later. It could go back past what was forgotten, if it had stood still
 for a whole window; both sides then leap one tenth more. And a restore, which takes the highest clock of its changes, could be ahead; it now begins at the start of the tenth.
