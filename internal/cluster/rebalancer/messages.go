@@ -15,7 +15,7 @@ type kind uint8
 const (
 	askLoad    kind = iota + 1 // how loaded are you?
 	loadReport                 // yes (it takes replicas), load
-	offer                      // rangeID, role, weight, load (see diskBytes), yes (it is in danger; or, to a leader, is being scattered)
+	offer                      // rangeID, role, weight, diskBytes, yes (it is in danger; or, to a leader, is scattered)
 	consent                    // rangeID, role, yes, store, load (without this range's change)
 	withdraw                   // rangeID: the offer is off
 	finishMove                 // rangeID, weight, yes (scattered): you are about to lead it; finish its move by removing me
