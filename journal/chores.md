@@ -61,3 +61,6 @@ Each cell has the median of a phase's p99s in ms, one for each second, and in br
 
 **The import's row flatters the change.** Both builds had one second of 85 to 163 ms as the export ended, and the old import was short enough to lie within that second.
 We put it down to the export's one sync of its whole file, on the nodes' disk. An export now syncs as it goes.
+
+The export's own cost was 1.4 to 1.5 times the calm p99, and the backup's 1.4 to 1.6, against a goal of 1.5. A range's writes wait while a page of 10,000 rows is read, so a node with callers
+now ends a page at 2,500. **Neither that nor the export's syncing has been measured.** Nor has any chore beside ranges of full size, or a move to a new node under load.
