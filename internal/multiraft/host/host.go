@@ -53,6 +53,8 @@ type Config struct {
 	HistoryWindow func() time.Duration
 	// WallMillis reads the wall clock, only to label those changes. It must be cheap.
 	WallMillis func() int64
+	// HomeRank is as in directory.Fleet. It must not block.
+	HomeRank func(*keyspace.Descriptor, keyspace.NodeID) int
 	// CPUTime returns the processor time that the process has used. It must not block.
 	CPUTime func() time.Duration
 	// Slow says why the node has given up leading for being slow, if it has. It must not block.

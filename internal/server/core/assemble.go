@@ -76,7 +76,7 @@ func assemble(c *Core) (*Member, error) {
 	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Observer: cfg.Observer, Logger: cfg.Logger,
-		Governor: m.Governor, Tuning: cfg.Rebalancer,
+		Governor: m.Governor, Processors: cfg.Processors, Tuning: cfg.Rebalancer,
 	})
 	m.Upgrader = upgrade.New(upgrade.Config{
 		Runtime: rt, Labeller: c.labeller, Store: s, Directory: m.Directory, Host: m.Host,
@@ -148,7 +148,8 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Slow: m.Governor.Slow, HasDeadLink: m.hasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Compatriots: m.compatriots, Admission: m.Admission,
-		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
+		HomeRank: func(d *keyspace.Descriptor, id keyspace.NodeID) int { return m.Directory.Fleet().HomeRank(d, id) },
+		Abreast:  m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		RangeBefore: m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
