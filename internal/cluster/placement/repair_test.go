@@ -160,3 +160,18 @@ func TestAMovingRangeCanLoseAnyOneZone(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingGoesToANodeThatIsPressed(t *testing.T) {
+	for _, strain := range []Strain{AtEase, AtLimit, Pressed} {
+		v := viewOf(nil, Copyset{1, 2, 3}, Copyset{2, 3, 4})
+		for _, n := range v.Nodes {
+			n.Ability = Ability{Capacity: 4, Strain: strain}
+		}
+		v.Nodes[1].Held, v.Nodes[1].Led = Weight{Count: 9, Rate: 9000}, Weight{Count: 9, Rate: 9000}
+		r := &Range{Descriptor: on(2, Copyset{1, 2, 3}), Weight: Weight{Count: 1, Rate: 1000}}
+		b := NewBalancer(v)
+		if taker, to := b.Transfer(r), b.Move(r); (taker == 0) != (strain == Pressed) || (to == nil) != (strain == Pressed) {
+			t.Errorf("with strain %d, the range would be led by n%d and move to %v", strain, taker, to)
+		}
+	}
+}

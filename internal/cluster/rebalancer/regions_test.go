@@ -234,3 +234,27 @@ func TestAHomeThatCannotLeadDoesNotKeepOthersFromLeading(t *testing.T) {
 	mend()
 	c.within(30*time.Second, c.placed(""))
 }
+
+func TestStoresThatSurviveAZoneServeLocallyWhileTheirRegionIsCutOff(t *testing.T) {
+	c := newCountry(t, 9, 3, nil)
+	c.setRules(keyrules.Placement{Home: []string{"east"}, Survive: keyrules.SurviveZone}, home("east"))
+	c.within(time.Minute, c.placed(""))
+	local := c.NewClient()
+	local.Locate("east")
+	var slowest time.Duration
+	write := func(d time.Duration) {
+		for end := c.Now() + d; c.Now() < end && c.Failure() == nil; c.Run(10 * time.Millisecond) {
+			began, status := c.Now(), command.Unknown
+			call := &command.Call{Request: command.Request{Key: key(c.IntN(storesPerRule)), Commands: []command.Command{{Op: command.Incr, N: 1}}}}
+			call.Caller = command.CallerFunc(func(call *command.Call) { status, slowest = call.Status, max(slowest, c.Now()-began) })
+			local.Submit([]*command.Call{call})
+			c.Require("a write is done", 5*time.Second, func() bool { return status == command.Done })
+		}
+	}
+	write(20 * time.Second)
+	slowest = 0
+	c.Isolate(c.InRegion("east")...)
+	if write(3 * replaceAfter); slowest > 20*time.Millisecond {
+		t.Errorf("a write took %v", slowest)
+	}
+}

@@ -53,6 +53,8 @@ func (g gauges) host(out scrape) {
 	h := host.Stats()
 	out.gauge("replicas", "Replicas on this node.", int64(h.Replicas))
 	out.gauge("leaders", "Ranges that this node leads.", int64(h.Leaders))
+	out.gauge("leading_capacity_millicores", "The capacity in proportion to which this node leads; less than its cores if it has been pressed.",
+		int64(1000*g.member.Governor.Outcome().Capacity))
 	out.gauge("apply_backlog_bytes", "Entries that wait for an apply worker.", h.ApplyBacklogBytes)
 	out.gauge("calls_under_way", "Requests that this node has admitted and not yet answered.", h.Calls)
 	out.seconds("queue_delay_seconds", "How long a task waits for the step, apply and fetch workers together, while the node is busy.", h.QueueDelay)

@@ -1,0 +1,72 @@
+package directory
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/larchkv/larch/internal/base/keyrules"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// fleetIn has a node for each word, which is like "east/a".
+func fleetIn(replicas int, places string) *Fleet {
+	f := &Fleet{Settings: Settings{Replicas: replicas}}
+	for i, place := range strings.Fields(places) {
+		region, zone, _ := strings.Cut(place, "/")
+		f.Nodes = append(f.Nodes, Node{ID: keyspace.NodeID(i + 1), Region: region, Zone: zone})
+	}
+	return f
+}
+
+func TestARuleThatCannotBeMetIsRefusedWithTheReason(t *testing.T) {
+	region := keyrules.Placement{Survive: keyrules.SurviveRegion}
+	zone := keyrules.Placement{Home: []string{"e"}, Survive: keyrules.SurviveZone}
+	for _, c := range []struct {
+		replicas  int
+		places    string
+		placement keyrules.Placement
+		why       string
+	}{
+		{3, "e c w", region, ""},
+		{5, "e e c c w", region, ""},
+		{3, "e/a e/b e/c", zone, ""},
+		{5, "e/a e/a e/b e/b e/c w", zone, ""},
+		{1, "e w", keyrules.Placement{Home: []string{"w"}}, ""},
+		{3, "e c /", region, "every node to have been started with --region"},
+		{3, "e e c c", region, "three regions"},
+		{5, "e e e c w", region, "at most 2 are in any one region"},
+		{1, "e c w", region, "one replica"},
+		{3, "e/a e/a e/b c/c", zone, "at most 1 can be in any one --zone"},
+		{3, "e c w", keyrules.Placement{Home: []string{"e", "x"}}, `no node is in the region "x"`},
+	} {
+		next := keyrules.NewSet(keyrules.Rule{Prefix: "shop/*/", Placement: c.placement})
+		err := fleetIn(c.replicas, c.places).CheckRuleChange(next, "shop/*/")
+		if (err == nil) != (c.why == "") || err != nil && !strings.Contains(err.Error(), c.why) {
+			t.Errorf("%+v with %d replicas on %s: got %v, want %q", c.placement, c.replicas, c.places, err, c.why)
+		}
+	}
+}
+
+func TestARuleThatCanNoLongerBeMetIsAShortfallAndBarsNoOtherChange(t *testing.T) {
+	f := fleetIn(3, "e c w w")
+	f.Rules = keyrules.NewSet(keyrules.Rule{Prefix: "a/", Placement: keyrules.Placement{Home: []string{"e"}}})
+	if f.Nodes[0].Gone = true; len(f.Shortfalls()) > 0 {
+		t.Errorf("an outage is a shortfall: %v", f.Shortfalls())
+	}
+	if f.Nodes[0].State = Removed; len(f.Shortfalls()) != 1 {
+		t.Errorf("the shortfalls are %v", f.Shortfalls())
+	}
+	next, _ := f.Rules.With(keyrules.Rule{Prefix: "a/b/", Together: true})
+	if err := f.CheckRuleChange(next, "a/b/"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMoreReplicasAreRefusedIfARegionWouldHaveMostOfThem(t *testing.T) {
+	if err := fleetIn(3, "e/a e/b e/c c w").CheckReplicas(5); err == nil {
+		t.Error("three of five may be in one region")
+	}
+	if err := fleetIn(3, "e e c c w").CheckReplicas(5); err != nil {
+		t.Error(err)
+	}
+}
