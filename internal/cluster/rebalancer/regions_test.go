@@ -169,18 +169,32 @@ func TestALostNodeIsRebuiltWithinItsRegion(t *testing.T) {
 	c.within(20*time.Second, c.placed(""))
 }
 
-func TestALostRegionIsReplacedByAddingNodesAndRemovingItsOwn(t *testing.T) {
-	c := newCountry(t, 3, 3, nil)
-	c.setRules(home("west", "central"))
-	c.within(time.Minute, c.placed(""))
-	c.Machine(3).LosePower()
-	m := c.Add()
-	m.PlaceIn("north")
-	m.Start()
-	c.Run(2 * replaceAfter)
-	c.setState(3, directory.Removed)
-	c.within(time.Minute, c.without(3))
-	c.within(20*time.Second, c.placed("west"))
+func TestALostRegionIsReplacedByAddingNodesAndDrainingItsOwn(t *testing.T) {
+	for _, successor := range []string{"west", "north"} {
+		t.Run(successor, func(t *testing.T) {
+			c := newCountry(t, 9, 3, func(cfg *cluster.Config) { cfg.Rebalancer.ReplaceAfter = time.Hour })
+			c.setRules(home("west", "central"))
+			c.within(time.Minute, c.placed(""))
+			lost := c.InRegion("west")
+			for _, m := range lost {
+				m.LosePower()
+			}
+			for range lost {
+				m := c.Add()
+				m.PlaceIn(successor)
+				m.Start()
+				c.Require("a node joins", 10*time.Second, func() bool { return m.Member() != nil })
+			}
+			c.setRules(home(successor, "central"))
+			for _, m := range lost {
+				c.setState(m.ID, directory.Draining)
+				c.within(30*time.Second, c.without(m.ID)) // which is as long as larch node remove waits
+				c.setState(m.ID, directory.Removed)
+				c.Run(time.Second)
+			}
+			c.within(30*time.Second, c.placed(""))
+		})
+	}
 }
 
 func TestFiveReplicasHaveAPairAtHomeWhichKeepsTheLeaderThroughAStop(t *testing.T) {

@@ -56,11 +56,12 @@ func (c *cluster) requireProblem(words string) {
 	})
 }
 
-// The east has three nodes in three zones, and the other regions have two nodes each.
+// The east has three nodes in three zones, and the other regions have two nodes each. Nothing moves for balance, so
+// whatever status --wait has waited for is still so afterwards.
 func TestStoresLiveWhereTheirRulesSayAndStatusTellsWhenTheyCannot(t *testing.T) {
 	t.Parallel()
 	regions := geography.Geography{Regions: []string{"east", "central", "west"}}
-	c := start(t, devcluster.Config{Nodes: 7, Zones: 3, Geography: regions})
+	c := start(t, devcluster.Config{Nodes: 7, Zones: 3, Geography: regions, Flags: []string{"--tune", "still=true"}})
 	for line, why := range map[string]string{
 		"set a/ --home mars":                "no node is in the region",
 		"set a/ --survive zone":             "needs a --home",

@@ -84,6 +84,9 @@ func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
 	if leader == nil || leader.Member().Directory.Fleet().RulesVersion != version {
 		return fmt.Errorf("r%d has no leader with the latest rules", d.ID)
 	}
+	if len(leader.Member().Directory.Fleet().Shortfalls()) > 0 {
+		return nil // a region has lost its last node for good, and status says which rule cannot be met
+	}
 	if progress := leader.Member().RuleProgress(); !progress.Follows(d) {
 		return fmt.Errorf("%v does not follow the rules: %v", d, progress.Obstacle)
 	}
