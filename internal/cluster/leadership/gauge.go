@@ -115,6 +115,7 @@ type withdrawal struct {
 	cause             health.Slowness // empty if there is none
 	began, impairedAt time.Duration   // the first and the latest sign
 	sparedAt          time.Duration   // when the neighbours last coped without the node
+	hadLoad           bool            // it was leading enough to be late for that, unlike one that has just started
 }
 
 // Observe takes in the node's present signs.
@@ -132,7 +133,7 @@ func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
 	case g.withdrawal.cause != "":
 		g.reviewWithdrawal(now, s)
 	case s.Impaired != "" && now >= g.staysUntil && s.canSpareOne():
-		g.withdrawal = withdrawal{cause: s.Impaired, began: now, impairedAt: now, sparedAt: now}
+		g.withdrawal = withdrawal{cause: s.Impaired, began: now, impairedAt: now, sparedAt: now, hadLoad: s.Own > s.mostAtEase/2}
 	case now < g.pressedUntil:
 		g.bearPressure(now, s)
 	default:
@@ -164,9 +165,13 @@ func (g *Gauge) reviewWithdrawal(now time.Duration, s Signs) {
 	if !isPrompt && !isNeeded {
 		return
 	}
-	if endedWithItsLoad := w.impairedAt < w.began+evidenceTime; endedWithItsLoad || !isPrompt {
+	if endedWithItsLoad := w.hadLoad && w.impairedAt < w.began+evidenceTime; endedWithItsLoad || !isPrompt {
+		isFirstTrouble := g.hold == 0
 		g.lower(now, withdrawnStep)
 		g.staysUntil, g.isNeeded = now+longestHold, !isPrompt
+		if isFirstTrouble && isPrompt { // it may as well have been a passing fault, which deserves no hold
+			g.riseAt = now + riseEvery
+		}
 	}
 	*w = withdrawal{}
 }

@@ -143,3 +143,25 @@ func TestAHotKeyIsNotTheFaultOfItsNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAPassingFaultCostsAMinuteAtMost(t *testing.T) {
+	g := newGroup(150, 100, 100, 100)
+	g.impaired[0] = true
+	g.run(time.Second)
+	g.impaired[0] = false
+	if g.run(time.Minute + 2*evidenceTime); g.led(0) != 50 {
+		t.Errorf("it leads %.0f", g.led(0))
+	}
+}
+
+func TestANodeThatIsSlowBeforeItLeadsAnythingLosesNoCapacity(t *testing.T) {
+	var g Gauge
+	s := Signs{Cores: 1}
+	s.Add(100, placement.AtEase, false)
+	s.Impaired = health.CPU
+	g.Observe(0, s)
+	s.Impaired = ""
+	if o := g.Observe(evidenceTime, s); o.Level != 1 || o.Slow != "" {
+		t.Errorf("its outcome is %+v", o)
+	}
+}

@@ -1,0 +1,72 @@
+# A node leads in proportion to a capacity that is found by feedback
+
+**The problem.** On [120 machines](whole-fleet.md#small-machines-are-found-slow-again-and-again), 150 to 250 leaderships moved each second. A node that
+[its neighbours found slow](outliers.md) gave up everything. It then looked well because it was idle, and the balancer, which took all machines for equal,
+handed it the same load again. A node of three that was left with half its cores led nothing at all.
+
+## Reproducing it
+
+We had three cores to spare, so we used the simulator. Its tasks take no time, so a queue stands in for each machine's processors: a node's answers are
+delayed by 1 ms ÷ (1 − its use), up to 50 ms. As on the fleet, the process itself gets only 55% of the cores that it saturates. Twelve whole nodes have 96 ranges whose
+traffic differs tenfold. One machine in four can serve 70% of an even share, and the others 160%. One seed each:
+
+| | First minute | Second minute | Seconds that nodes were over 20 ms late | At the end |
+|---|---|---|--:|---|
+| Before | 362 elections: 197 transfers for slowness, 128 for balance, 8 for moves; 15 nodes found slow | 95: 50, 42 and 1; 4 found slow | 73, then 64 | One weak node idle, and one strong one overloaded |
+| Capacities, first try | 210: 79 for slowness, 127 for balance | 24 | 179, then 276 | Five nodes overloaded |
+| Saturation is remembered | 16, all for balance | 0 | 79, then 0 | The weak lead 74 to 89% of what they can |
+
+**What the first try got wrong.** A node counts as late for the probes' whole window of 2.2 s, but we looked at its processors only at the end. So a node that had just been
+relieved was late and not busy, which is what a faulty one looks like, and it gave up everything after all. It now counts as saturated if it was so at any time in the window.
+And once several nodes were overloaded, none was three times as late as the others. A saturated node is now pressed if it is late at all and no quicker than they are.
+
+## The design, and where it departs from the review's
+
+An independent review proposed a weight for each node, cut by a fifth under pressure, and a bucket for transfers. We kept those, and changed this:
+
+| Proposed | Built | Why |
+|---|---|---|
+| The weight begins at the node's cores | It follows the cores that the process may use, each second | Losing cores then needs no feedback, and no pressure first. |
+| Cut only if neighbours without pressure have room | Only if one of them has never had to cut its own, and carries at least two thirds as much for its capacity | With the first condition alone, two nodes just beyond their limit would cut in turn, down to the floor. The second keeps a hot key from touring its replicas. Both were argued, and have tests. |
+| Regain 5% a minute, to 90% of the level that failed | Hold for five minutes, and then rise by steps. A relapse doubles the hold. | A steady rise is a steady trickle of transfers. We wanted rest. |
+| Stop balancing if most neighbours are pressed | Give nothing to a pressed node | Two overloaded survivors of three are a majority, and must be able to give to the node that returns. |
+| A burst of a fifth of a share, so a crashed node needs eight minutes | A burst of all of a node's replicas | One return costs no wait. Only a node that keeps taking leaderships runs dry. |
+| Tenfold slowness bypasses all | Slowness that load does not explain does, once | Under load, a node that is stopped 50 ms in 100 was only 3 to 8 times as late as the others, and a saturated one can be a hundred times. |
+
+So one all-or-nothing step is left, for a node that is late whatever it leads. Any share would give its callers a p99 of 50 ms. Probation is gone: the withdrawal is itself the experiment.
+If the node is still late three seconds into it, the fault is its own, and it comes back whole once that has passed. If not, or if the others cannot cope, it comes back at half, and does not withdraw again
+for a while. On a crowded machine, we saw passing faults cost real nodes half their share for five minutes. So a first return rises again at once, and a node that led little, as after a restart, loses nothing.
+Coming back at half also mends [the heirs without room](outliers.md#a-miss-heirs-without-room).
+
+**Counts matter less than traffic.** With eight ranges a node, evening out their number fought evening out their traffic. The number now has a quarter of the weight once a node serves 4,000 commands a second.
+The transfer that gains most goes first, where a random one did. We did not measure these two apart.
+
+## A budget that locked the founders out
+
+With 120 whole nodes, all came to rest within a minute, but n1 stayed at 2.25 times its limit. The budget was counted in transfers, and refilled in proportion to a node's replicas. A founder's partners
+take hundreds of leaderships while they have all 960 replicas, and then owe those at the pace of a node with 24: for hours. We found that by reading, not from a trace. The budget is now counted in shares of itself.
+
+RESULTS120
+
+Simulating 120 whole nodes for three minutes takes ten, most of it for probes. We estimated two hours for 1,000, and ran the real gauge, budget and balancer in a model instead, in which replicas stay put:
+
+| Nodes | Transfers to even out | In the minute after the limits | In the next three | Left overloaded |
+|--:|--:|--:|--:|--:|
+| 120 | 95 | 149 | 0 | 0 |
+| 1,000 | 766 | 1,327 | 3 | 0 |
+
+## A stopping node chooses its heirs by load
+
+Each replica used to choose its heir by its range's id, at a turn that also went by the id. With eight unequal ranges that can give one survivor most of them, just when neither has room, and on a cold buffer pool.
+The rebalancer now hands them over, the busiest first, to the voter that would lead least for its capacity, once that has warmed the range. What is left after three seconds goes the old way, which needs no rebalancer.
+
+That changed the order of the transfers, and [brought out a fault of the router's probe](bugs/slow-sync-stop-gives-unknown.md): with syncs of 300 ms, 16 seeds of 24 had a write of over 2 s, where none had had one.
+**Wrong guesses:** that the heir was not abreast at the moment that it was asked, and that the node left too soon. Retrying changed nothing, and staying three times as long saved 0.3 s.
+
+BENCH
+
+## Not tried
+
+- Real machines, and twelve real processes. The queue model has no admission, so refusals as a sign of pressure were tested only in the two models.
+- Moving replicas off a small node. It follows as many ranges as a large one.
+- Reading a cgroup's quota. Feedback finds it.
