@@ -228,7 +228,9 @@ func TestAGroupSplitsForLoadOnlyWhileItsWorkerIsSaturated(t *testing.T) {
 }
 
 func TestRangesAreCutWhereThePlacementChanges(t *testing.T) {
-	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.MergeAfter = time.Second })
+	f := newFleet(t, 3, 1, func(c *cluster.Config) {
+		c.Rebalancer.MergeAfter, c.Regions = time.Second, []string{"east", "central", "west"}
+	})
 	for _, key := range strings.Fields("s/1/a s/2/a s/2/log/1 s/2/z s/3/a") {
 		f.put(key, 1)
 	}
