@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
@@ -141,6 +142,10 @@ func (b *batch) openVisits() {
 func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 	h := b.host
 	switch err := c.Validate(); {
+	case err != nil && c.Key == "":
+		// A router probes a silent node so. The answer is to show that the node's workers run.
+		c.Reason = err.Error()
+		h.pools.step.Submit(sched.Func(func() { c.Finish(command.Invalid) }))
 	case err != nil:
 		c.Reason = err.Error()
 		c.Finish(command.Invalid)
