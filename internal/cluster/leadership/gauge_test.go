@@ -8,6 +8,9 @@ import (
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
+// period is how often these tests observe a node.
+const period = 100 * time.Millisecond
+
 // group is nodes of one core each, which share a load at once in proportion to their capacities.
 type group struct {
 	now      time.Duration

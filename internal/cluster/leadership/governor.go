@@ -13,7 +13,6 @@ package leadership
 import (
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/observe"
@@ -21,9 +20,6 @@ import (
 	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/network/liveness"
 )
-
-// period is how often a Governor looks at its node.
-const period = 100 * time.Millisecond
 
 // Config is what a Governor needs.
 type Config struct {
@@ -43,22 +39,15 @@ type Self struct {
 // Governor feeds a running node's Gauge, and publishes the outcome. Any goroutine may read that.
 type Governor struct {
 	cfg     Config
-	self    Self
-	gauge   Gauge // belongs to look
+	gauge   Gauge // belongs to Look
 	outcome atomic.Pointer[Outcome]
 }
 
-// New returns a Governor that reports the node's full capacity until Start.
+// New returns a Governor that reports the node's full capacity until it has looked.
 func New(cfg Config) *Governor {
 	g := &Governor{cfg: cfg}
 	g.outcome.Store(new(g.gauge.Observe(cfg.Runtime.Now(), Signs{Cores: cfg.Cores()})))
 	return g
-}
-
-// Start begins to look at the node.
-func (g *Governor) Start(self Self) {
-	g.self = self
-	sched.Every(g.cfg.Runtime, period, g.look)
 }
 
 // Outcome returns how much the node should lead.
@@ -67,10 +56,11 @@ func (g *Governor) Outcome() Outcome { return *g.outcome.Load() }
 // Slow returns why the node has withdrawn from leading, if it has.
 func (g *Governor) Slow() health.Slowness { return g.outcome.Load().Slow }
 
-func (g *Governor) look() {
-	was, signs := g.Outcome(), Signs{Cores: g.cfg.Cores(), Finding: g.cfg.Liveness.Finding(), Shedding: g.self.Shedding()}
+// Look takes in the signs of the node. It is to be called after each tick of the node's liveness.Tracker.
+func (g *Governor) Look(self Self) {
+	was, signs := g.Outcome(), Signs{Cores: g.cfg.Cores(), Finding: g.cfg.Liveness.Finding(), Shedding: self.Shedding()}
 	if isUntroubled := signs == (Signs{Cores: signs.Cores}) && was.Level == 1 && was.Slow == ""; !isUntroubled {
-		signs.Neighbourhood = g.survey()
+		signs.Neighbourhood = g.survey(self)
 	}
 	if is := g.gauge.Observe(g.cfg.Runtime.Now(), signs); is != was {
 		g.outcome.Store(&is)
@@ -78,8 +68,8 @@ func (g *Governor) look() {
 	}
 }
 
-func (g *Governor) survey() (around Neighbourhood) {
-	around.Own, _ = usage(g.self.Load())
+func (g *Governor) survey(self Self) (around Neighbourhood) {
+	around.Own, _ = usage(self.Load())
 	for _, n := range g.cfg.Liveness.All() {
 		if n.Live && !n.Leaving {
 			used, strain := usage(n.Load)

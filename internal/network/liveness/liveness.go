@@ -94,6 +94,8 @@ type Self struct {
 	Syncs   func() uint64        // how many the log has had
 	// IsAbroad reports whether a node is in another region than this one. If it is nil, none is.
 	IsAbroad func(keyspace.NodeID) bool
+	// Ticked, unless it is nil, is told after each tick, when Finding may have changed. Its calls do not overlap.
+	Ticked func()
 }
 
 // Tracker exchanges heartbeats with the nodes that are watched, or that watch us.
@@ -287,6 +289,9 @@ func (t *Tracker) tick() {
 	t.publish()
 	t.mu.Unlock()
 	t.announce(died...)
+	if t.self.Ticked != nil {
+		t.self.Ticked()
+	}
 	if wait := min(period, due-now); wait < heartbeatPeriod {
 		t.cfg.Runtime.After(wait, t.tick) // probes and deadlines keep their own time
 	} else {

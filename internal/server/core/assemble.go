@@ -95,11 +95,11 @@ func assemble(c *Core) (*Member, error) {
 		m.learnRange(d)
 	}
 	m.started = rt.Now()
+	governed := leadership.Self{Shedding: m.Admission.Shedding, Load: m.rebalancer.Load}
 	m.Liveness.Start(liveness.Self{
 		Report: m.report, Vitals: func() liveness.Vitals { return m.vitals(&cfg, s) }, Syncing: s.Log.Stuck, Syncs: s.Syncs,
-		IsAbroad: m.isAbroad,
+		IsAbroad: m.isAbroad, Ticked: func() { m.Governor.Look(governed) },
 	})
-	m.Governor.Start(leadership.Self{Shedding: m.Admission.Shedding, Load: m.rebalancer.Load})
 	m.Directory.Start(m.Router)
 	m.Upgrader.Start()
 	m.rebalancer.Start()
