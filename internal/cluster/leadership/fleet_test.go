@@ -36,6 +36,7 @@ type modelNode struct {
 	neighbours []keyspace.NodeID
 	gauge      Gauge
 	budget     Budget
+	restsAt    time.Duration
 	load       placement.Load
 }
 
@@ -112,7 +113,7 @@ func (f *modelFleet) balance(n *modelNode, heard []placement.Load) (transfers in
 	for _, id := range n.neighbours {
 		view.Nodes[id] = &placement.Node{Load: heard[id]}
 	}
-	view.Nodes[n.id].Load = n.load
+	view.Nodes[n.id].Load, view.IsResting = n.load, f.now >= n.restsAt
 	b, best, bestGain := placement.NewBalancer(view), 0, 0.0
 	var taker *modelNode
 	for i, s := range n.led {
@@ -129,6 +130,7 @@ func (f *modelFleet) balance(n *modelNode, heard []placement.Load) (transfers in
 	}
 	n.led, n.load.Led = slices.Delete(n.led, best, best+1), n.load.Led.Plus(-1, s.Weight)
 	taker.led, taker.load.Led = append(taker.led, s), taker.load.Led.Plus(1, s.Weight)
+	n.restsAt = f.now + placement.RestsAfter
 	return 1
 }
 

@@ -3,6 +3,7 @@ package placement
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
@@ -14,11 +15,16 @@ import (
 var (
 	// transferFriction is the gap between two leaders, in means, that is left alone.
 	transferFriction = Weight{Count: 0.04, Rate: 0.06}
+	// restingFriction replaces it for a node that has come to rest. Without that margin, a transfer that was just not
+	// worth making would be made sooner or later, when the rates happen to be measured in its favour.
+	restingFriction = Weight{Count: 0.06, Rate: 0.12}
 	// homeMoveFriction replaces it where a leadership can stay at home only if its replica moves too.
 	homeMoveFriction = Weight{Count: 0.1, Rate: 0.1}
 )
 
 const (
+	// RestsAfter is how long after its last transfer for the sake of balance a node counts as resting.
+	RestsAfter = 5 * time.Second
 	// maxUphill is how much more, in means, a node may serve than the one that it takes a leadership from.
 	maxUphill = 0.25
 	// leastCountWeight is how much the numbers of ranges matter beside their traffic, once there is plenty of that.
@@ -36,6 +42,13 @@ func (b *Balancer) sizes(from, to Load) (float64, float64) {
 
 func (b *Balancer) countWeight() float64 {
 	return max(leastUnit[Rate]/b.ledUnit[Rate], leastCountWeight)
+}
+
+func (b *Balancer) friction() Weight {
+	if b.IsResting {
+		return restingFriction
+	}
+	return transferFriction
 }
 
 // transferGain is how much better it would be for one node to lead a range than for another, which leads it now.
@@ -58,7 +71,7 @@ func (b *Balancer) transferGain(w Weight, from, to Load, friction Weight) float6
 
 // WorthTransferring reports whether a range should go from its leader to a node, given their loads.
 func (b *Balancer) WorthTransferring(w Weight, from, to Load) bool {
-	return to.Strain != Pressed && b.transferGain(w, from, to, transferFriction) > 0
+	return to.Strain != Pressed && b.transferGain(w, from, to, b.friction()) > 0
 }
 
 // mayLead reports whether another member could take over r just now.
@@ -103,7 +116,7 @@ func (b *Balancer) BetterLeader(r *Range) (best keyspace.NodeID, bestGain float6
 		if !b.mayLead(r, m) || b.pressed(m.Node) || b.Fleet.HomeRank(r.Descriptor, m.Node) > b.Fleet.HomeRank(r.Descriptor, b.Self) {
 			continue
 		}
-		if g := b.transferGain(r.Weight, b.Nodes[b.Self].Load, b.Nodes[m.Node].Load, transferFriction); g > bestGain {
+		if g := b.transferGain(r.Weight, b.Nodes[b.Self].Load, b.Nodes[m.Node].Load, b.friction()); g > bestGain {
 			best, bestGain = m.Node, g
 		}
 	}

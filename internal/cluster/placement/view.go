@@ -175,6 +175,8 @@ type View struct {
 	Self   keyspace.NodeID
 	Ranges int                       // in the cluster
 	Nodes  map[keyspace.NodeID]*Node // itself included; of the others nothing is known
+	// IsResting says that the node has made no transfer for the sake of balance for RestsAfter.
+	IsResting bool
 }
 
 func (v *View) down(id keyspace.NodeID) bool { return v.Nodes[id] != nil && v.Nodes[id].Down }

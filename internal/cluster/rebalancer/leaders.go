@@ -29,6 +29,7 @@ const (
 type leaders struct {
 	*Rebalancer
 	decliningUntil map[keyspace.NodeID]time.Duration
+	restsAt        time.Duration // see placement.RestsAfter
 }
 
 func (l *leaders) hasCallers() bool { return l.receiver.current.Led[placement.Rate] >= servedRate }
@@ -78,7 +79,7 @@ func (l *leaders) balance(candidates []*ledRange, ranges int) {
 	for left := l.transfersPerRound(ranges); left > 0 && len(choices) > 0; choices = choices[1:] {
 		if transferee := l.balancer.Transfer(&choices[0].Range); transferee != 0 {
 			l.mover.begin(newTransfer(choices[0].ledRange, l.cfg.Node, transferee, observe.TransferForBalance))
-			left--
+			left, l.restsAt = left-1, l.now()+placement.RestsAfter
 		}
 	}
 }

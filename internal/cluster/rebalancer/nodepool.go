@@ -58,6 +58,7 @@ func (l *nodePool) buildView() *placement.View {
 	v := &placement.View{
 		Layout: l.layout, Self: l.cfg.Node, Ranges: l.cfg.Directory.RangeCount(), Nodes: map[keyspace.NodeID]*placement.Node{},
 	}
+	v.IsResting = now >= l.leaders.restsAt
 	for id, t := range l.probed {
 		if now > t.until {
 			delete(l.probed, id)

@@ -188,7 +188,7 @@ func TestALostRegionIsReplacedByAddingNodesAndDrainingItsOwn(t *testing.T) {
 			c.setRules(home(successor, "central"))
 			for _, m := range lost {
 				c.setState(m.ID, directory.Draining)
-				c.within(30*time.Second, c.without(m.ID)) // which is as long as larch node remove waits
+				c.Settle(c.Now()+30*time.Second, c.without(m.ID)) // which is as long as larch node remove waits
 				c.setState(m.ID, directory.Removed)
 				c.Run(time.Second)
 			}

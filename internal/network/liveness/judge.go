@@ -33,7 +33,7 @@ const (
 // verdict is what one node thinks of another.
 type verdict struct {
 	given bool
-	// How many times later than the others it answers, and syncs. Zero if that is soon enough anyway.
+	// How many times later than the others it answers, and syncs. Zero only if that is soon enough anyway.
 	answers, syncs uint64
 	distant        bool // not even its quickest answer is prompt, as a busy node's would be
 }
@@ -92,7 +92,7 @@ func timesOthers(i int, delays []delay, harmless time.Duration) uint64 {
 		}
 	}
 	slices.Sort(others)
-	return uint64(delays[i].steady / max(others[(len(others)-1)/2], 1))
+	return max(1, uint64(delays[i].steady/max(others[(len(others)-1)/2], 1)))
 }
 
 // Finding is what a node's neighbours and its own vitals say of it just now. The zero Finding means that it is prompt.
