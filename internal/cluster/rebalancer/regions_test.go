@@ -169,18 +169,32 @@ func TestALostNodeIsRebuiltWithinItsRegion(t *testing.T) {
 	c.within(20*time.Second, c.placed(""))
 }
 
-func TestALostRegionIsReplacedByAddingNodesAndRemovingItsOwn(t *testing.T) {
-	c := newCountry(t, 3, 3, nil)
-	c.setRules(home("west", "central"))
-	c.within(time.Minute, c.placed(""))
-	c.Machine(3).LosePower()
-	m := c.Add()
-	m.PlaceIn("north")
-	m.Start()
-	c.Run(2 * replaceAfter)
-	c.setState(3, directory.Removed)
-	c.within(time.Minute, c.without(3))
-	c.within(20*time.Second, c.placed("west"))
+func TestALostRegionIsReplacedByAddingNodesAndDrainingItsOwn(t *testing.T) {
+	for _, successor := range []string{"west", "north"} {
+		t.Run(successor, func(t *testing.T) {
+			c := newCountry(t, 9, 3, func(cfg *cluster.Config) { cfg.Rebalancer.ReplaceAfter = time.Hour })
+			c.setRules(home("west", "central"))
+			c.within(time.Minute, c.placed(""))
+			lost := c.InRegion("west")
+			for _, m := range lost {
+				m.LosePower()
+			}
+			for range lost {
+				m := c.Add()
+				m.PlaceIn(successor)
+				m.Start()
+				c.Require("a node joins", 10*time.Second, func() bool { return m.Member() != nil })
+			}
+			c.setRules(home(successor, "central"))
+			for _, m := range lost {
+				c.setState(m.ID, directory.Draining)
+				c.Settle(c.Now()+30*time.Second, c.without(m.ID)) // which is as long as larch node remove waits
+				c.setState(m.ID, directory.Removed)
+				c.Run(time.Second)
+			}
+			c.within(30*time.Second, c.placed(""))
+		})
+	}
 }
 
 func TestFiveReplicasHaveAPairAtHomeWhichKeepsTheLeaderThroughAStop(t *testing.T) {
@@ -233,4 +247,28 @@ func TestAHomeThatCannotLeadDoesNotKeepOthersFromLeading(t *testing.T) {
 	c.checkStill()
 	mend()
 	c.within(30*time.Second, c.placed(""))
+}
+
+func TestStoresThatSurviveAZoneServeLocallyWhileTheirRegionIsCutOff(t *testing.T) {
+	c := newCountry(t, 9, 3, nil)
+	c.setRules(keyrules.Placement{Home: []string{"east"}, Survive: keyrules.SurviveZone}, home("east"))
+	c.within(time.Minute, c.placed(""))
+	local := c.NewClient()
+	local.Locate("east")
+	var slowest time.Duration
+	write := func(d time.Duration) {
+		for end := c.Now() + d; c.Now() < end && c.Failure() == nil; c.Run(10 * time.Millisecond) {
+			began, status := c.Now(), command.Unknown
+			call := &command.Call{Request: command.Request{Key: key(c.IntN(storesPerRule)), Commands: []command.Command{{Op: command.Incr, N: 1}}}}
+			call.Caller = command.CallerFunc(func(call *command.Call) { status, slowest = call.Status, max(slowest, c.Now()-began) })
+			local.Submit([]*command.Call{call})
+			c.Require("a write is done", 5*time.Second, func() bool { return status == command.Done })
+		}
+	}
+	write(20 * time.Second)
+	slowest = 0
+	c.Isolate(c.InRegion("east")...)
+	if write(3 * replaceAfter); slowest > 20*time.Millisecond {
+		t.Errorf("a write took %v", slowest)
+	}
 }
