@@ -75,6 +75,33 @@ found one slow within a minute of such losses, and so moved two leaderships. Wit
 
 So distant failover is slower than it was. That buys a twelfth of the false deaths.
 
+## On real processes
+
+These are single runs of `larch bench --local --nodes 6 --regions east,central,west`, with TLS, a token, and callers in their stores' homes. All six nodes, the relay and the generator shared three cores of a busy
+machine, so the rates were only 150 and 300 carts a second. **The goal's rate, half of what the nodes hold in one room, was not tried.** No answer was wrong.
+
+| | |
+|---|---|
+| Calm, all stores together | A p50 of 27 ms. The p99 was 50 to 54 ms, where the goal for the farthest stores is 66. |
+| West is killed, frozen, cut off | The slowest command took 0.8, 1.3 and 1.8 s, and none was given up. Its stores then took 97 ms. |
+| West cannot hear, before the change above | 2,966 ms, with the caller's own pauses. 16 commands of 22,070 took over 2 s. It was not run again. |
+| West returns after 38 s | It led its stores again after 6. The slowest command took 360 ms. |
+| West returns after 10.5 minutes | It was ready after 1.4 s, and led its stores again within 10 s. |
+
+The long run had two stalls. At the heal, the relay let in every dial of those ten minutes together, and stood still for over a second: 2 commands were given up, and 2,307 never sent. It now drops such dials.
+And a few seconds before the tenth minute, writes were slow for 10 s while reads were not. We suspect the shared disk, but did not prove it. A run in memory with `--replace-after` and the followers' patience at 20 s showed no such stall.
+The long run was not repeated, and its first minute shared the cores with another cluster.
+
+**In one room** we measured before changing anything more. Three nodes had four cores each, 20 million rows and 12,000 carts a second, with two such clusters on one quiet machine, three times.
+
+| A node is | killed | frozen | cut off | without power | restarted | thawed | reconnected | booted |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The slowest command, in the best and the worst run, ms | 213, 438 | 463, 750 | 442, 758 | 31, 97 | 190, 510 | 146, 459 | 47, 155 | 59, 102 |
+
+No caller who retried for 2 s gave up. The p99 was at its calm level again within 3 s of a cut or a power cut. For a kill and a freeze that could not be told: those trials came first, just after the fill,
+and their p99 was often 100 to 200 ms before the fault as well. CPU was 457 to 508 µs a cart, against 464 to 525 without these changes and some others. So nothing was changed for one room.
+Full size was not tried. A zone of two of six nodes was cut off once, at 500 carts a second: the slowest command took 379 ms.
+
 ## New clients
 
 The review saw a p99 of 800 ms in new clients' first second. **That was its own relay.** For each connection it searched `/proc` for the dialler, which stopped all traffic for 16 ms, and the bench opened 47.
