@@ -62,7 +62,9 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [What carts cost a caller](timing-carts.md) | We judged the goal missed on a busy machine. On a quiet one it was met, by the commit alone. |
 | [Carts, checked by an independent review](carts-checked.md) | We looked for trouble among the faults, and the double sale needed none. |
 | [A cart that may have lost writes asks its keys, and ends with one error](carts-in-doubt.md) | We first let a gap stop counting after the id window, and a long outage then sold twice. |
-| [A cart within one range is one entry](one-entry-carts.md), in a model that nodes do not yet use | We thought that a split which does nothing was the simplest, until we followed it through a recovery. |
+| [A cart within one range is one entry](one-entry-carts.md) | We thought that a split which does nothing was the simplest, until we followed it through a recovery. |
+| [A rule keeps a group in one range, and each leader finds the edges in its own keys](rules.md) | We guessed that two workers would carry more of a store on sale than one. They carry half. |
+| [Sourcing is a change that takes several steps](sourcing.md) | None is recorded. |
 
 ## The history and backups
 
@@ -76,6 +78,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [An independent review of backups and undo](backups-checked.md) | We dated a stretch as if logical time ran through an outage, and ordered imports by when they began. |
 | [A backup is pruned without a lock](pruning-backups.md) | We first had a manifest that could be withdrawn, and one listing for both pins and bases. |
 | [An export takes each range back to one logical time, and a node settles the carts](export-of-one-moment.md) | We meant to drop every undecided change, but a reserve is confirmed before its record hears of it. |
+| [The history stays in order of key, and each change goes to one file](history-written-once.md) | We expected a general compressor to do most of the work. |
 
 ## Speed
 
@@ -123,6 +126,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A busy node's saves go to segments, and Pebble only points to them](journal-segments.md) | We took Pebble's copying of the journal for rare. |
 | [An aged node makes a quarter of the garbage, and looks in fewer runs](the-fortieth-minute.md) | We thought that a run costs a look-up 25 ns, and that the generator grows dearer with age. |
 | [An aged node's tail comes from collections and bursts of expiries](the-aged-tail.md) | We thought that a sync which keeps its processor wastes it, and that a marking takes only a quarter of a node. |
+| [A read of many keys starts all its calls together](reads-of-many-keys.md) | We took rounds for the cause, and on a quiet machine there were none. |
 
 ## Overload and memory
 
@@ -136,6 +140,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Scans read several ranges at once, and `larch verify` does not wait for a quiet moment](scans-and-verify.md) | None is recorded. |
 | [The Redis port leaves refusing to the router](refusing-redis-streams.md) | We expected a refusal in the port to cost next to nothing. |
 | [A node refuses only while it has other work, and a busy range returns to its fast path](refusing-without-idling.md) | We steered two queues with one limit, by a wait that refusing does not shorten. |
+| [Chores take what callers leave of a node](chores.md) | We took an import for the cause of a stall that came from the export before it. |
 
 ## Clients and APIs
 
@@ -183,6 +188,11 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [An idle node pays for waking, not for working](idle-nodes.md) | We thought that probes cost only under traffic, and that an idle node syncs nothing. |
 | [Rehearsing the fleet on twelve machines](fleet-rehearsal.md) | We expected longer rounds to halve the packets, and took the load for a first load. |
 | [The whole of Larchmont, once](whole-fleet.md) | We thought that two full nodes could share four cores, and that catching up made healing slow. |
+| [A snapshot keeps a window in flight](large-snapshots.md) | We let a sender earn patience by saying that it was still preparing. |
+| [Before a merge, a busy range's clock skips](skipping-clocks.md) | We expected to rewrite a store's carts in half a second. It took 2.5. |
+| [A node leads in proportion to a capacity that is found by feedback](capacities.md) | A node that had just been relieved was late and not busy, and so looked faulty. |
+| [Regions constrain copysets, and homes only rank leaders](homes.md) | Our model came to rest because its moves took no time. Simulated nodes did not. |
+| [Timers follow each link's quickest exchange](distance.md) | Stretching the limits on silence made failover much worse than the stretch. |
 
 ## Testing and measuring
 

@@ -575,3 +575,15 @@ A fourth review checked those two, and tightened both. Nobody has checked its ti
 |---|---|
 | Recorder, `late-answer` (P42) | The old check was wrong by today's promises, since a long pipeline is slowed and not refused. Single commands, gRPC calls and a stuck pipeline have the same 7 s as before. An answer that was itself late counted as progress, and no longer does. |
 | Recorder, `early-stale` (P31) | **Not as strict.** The old check was right to fail writes that were sent after the waking. The new one excuses [that open bug](bugs/young-write-gets-stale.md), for at most two minutes after a pause. It does not measure the backlog of its gRPC connection. |
+
+## With local carts, rules and regions
+
+| Test | Change |
+|---|---|
+| The simulator's shoppers | Half of their visits stay in one aisle, so that some carts are local. Plans draw more settings, so every seed has another run. |
+| The simulator's `requireRulesFollowed` | **Looser in three ways**, soon after it was written. It excuses a merge that is refused for a recent recovery, a boundary where a nested rule's placement ends, and a rule whose region has lost its last node. |
+| `TestASplitAtTheStoresKeepsEachOnesCartsWithItsKeys` | The first store has a boundary too, so each is expected one range later. |
+| `TestLarchmontIsLoadedOnceAndCheckedInEveryRun` | It drops `--split-stores`, since the default does that. |
+| `TestStatusWarnsBeforeIDsOutgrowTheDiskAndAShorterWindowFreesAFullOne` | It waited for any warning, and now for the one about ids, since the history's comes first. |
+| `TestAPacerSavesNothingUp` | Deleted with the pacer. `TestBytesAreLimitedAndNoneAreSavedUp` holds the same rule for chores. |
+| `TestRoundTripsDoNotKeepADistantVoterBehindForAMinute` | It passed only because chunks grew. `TestDistanceCostsATransferOnlyAFewRoundTrips` replaces it, with 70 ms and a limit of 3 s. |

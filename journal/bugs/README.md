@@ -653,3 +653,4 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [`token revoke --wiped` named the live copy as the folder to wipe](wiped-names-the-copy.md)
 - [An export showed holds that were not of its moment](export-misdates-holds.md)
 - [The client packages could apply a write twice, and mix up replies after a fork](client-packages-review.md)
+- [A recovery took the generation of an interrupted one](two-plans-share-a-generation.md)
