@@ -228,3 +228,15 @@ func TestNothingDeferredWaitsForAWorkerInALongTask(t *testing.T) {
 		t.Error("the waker was kept for a worker that is not looking")
 	}
 }
+
+func TestAnAwaitedTaskKeepsToItsLongestTurn(t *testing.T) {
+	rt := new(busy)
+	yield := sched.YieldSparinglyWithin(rt, 2*time.Millisecond)
+	for range 100 {
+		yield()
+		rt.now += time.Millisecond
+	}
+	if rt.now != 600*time.Millisecond {
+		t.Errorf("100 ms of work took %v, and so did not yield 50 times", rt.now)
+	}
+}

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"bytes"
 	"context"
+	"encoding/csv"
 	"errors"
 	"math"
 	"slices"
@@ -90,5 +92,32 @@ func TestASaleMultipliesOneStoresTrafficAndLeavesTheOthers(t *testing.T) {
 	ratio, want := trial.Stages[0].Goodput/trial.Stages[1].Goodput, times*usual/(1-usual)
 	if ratio < want/2 || ratio > 2*want {
 		t.Errorf("the store had %.1f times the writes of the others, and should have about %.1f", ratio, want)
+	}
+}
+
+func TestTheAftermathCountsWhatWasGivenUpInItsMinute(t *testing.T) {
+	usual := Latency{Count: 100, P99: 25}
+	trial := Trial{Seconds: 70, CalmP99: 15}
+	for at := range 70 {
+		trial.Timeline = append(trial.Timeline, Second{At: at, Reads: usual, Writes: usual})
+	}
+	trial.Timeline[2].Overdue = 3
+	trial.Timeline[4].Unanswered, trial.Timeline[4].Unsent = 7, 2
+	trial.Timeline[65].Unanswered = 100
+	trial.measureStages([]Stage{{Name: "harmed, for a while"}, {Name: "healed", At: 30}})
+
+	if want := (Aftermath{Seconds: 60, Commands: 60*200 + 7, GivenUp: 10}); trial.Aftermath != want {
+		t.Errorf("the aftermath is %+v", trial.Aftermath)
+	}
+	if harmed := trial.Stages[0]; harmed.GivenUp != 8 || harmed.BackAfter != 5 || harmed.UsualP99 != 25 {
+		t.Errorf("while harmed: %+v", harmed)
+	}
+	var text bytes.Buffer
+	if err := (&Report{Trials: []Trial{trial}}).WriteTimeline(&text); err != nil {
+		t.Fatal(err)
+	}
+	rows, err := csv.NewReader(&text).ReadAll()
+	if err != nil || len(rows) != 71 || rows[5][2] != "harmed, for a while" || rows[5][slices.Index(rows[0], "given_up")] != "5" {
+		t.Errorf("%v, in the timeline %v", err, rows)
 	}
 }

@@ -21,3 +21,19 @@ func TestBenchTimesEachStageOfAFault(t *testing.T) {
 		t.Errorf("no caller had to wait for an election: %+v", cutOff)
 	}
 }
+
+func TestBenchTimesChoresAndACrowd(t *testing.T) {
+	t.Parallel()
+	const line = "bench --local --memory 256MiB --keys 5000 --ranges 4 --rate 500 --warmup 1s --duration 15s --json" +
+		" --cores 1000 --fault-for 5s --fault-size 500 --fault crowd,import"
+	var r bench.Report
+	larch(t, "", strings.Fields(line)...).decode(&r)
+	if !r.Ledger.Audited || len(r.Trials) != 2 || len(r.Trials[0].Stages) != 2 {
+		t.Fatalf("the ledger has %+v, after %d trials", r.Ledger, len(r.Trials))
+	}
+	for _, work := range []bench.Stage{r.Trials[0].Stages[1], r.Trials[1].Stages[0]} {
+		if work.ReadySeconds == 0 || work.Unfinished {
+			t.Errorf("the work was not seen to end: %+v", work)
+		}
+	}
+}

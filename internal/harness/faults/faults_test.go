@@ -142,6 +142,7 @@ var cases = map[string]struct {
 	"RebootInTurn":       {func(s stage) { s.RebootInTurn(s.Lab.Stop) }, "", "later"},
 	"Pause":              {stage.Pause, "a is paused", "first"},
 	"Stutter":            {stage.Stutter, "a is paused", "first"},
+	"StutterEvery":       {func(s stage) { s.StutterEvery(time.Second) }, "a is paused", "first"},
 	"Starve":             {stage.Starve, "a is paused", "first"},
 	"Flicker":            {stage.Flicker, "a is paused", "first"},
 	"SleepThroughOutage": {stage.SleepThroughOutage, "a is paused; b is down; c is down", "first"},

@@ -124,3 +124,24 @@ func TestConnectionsThatAlwaysWaitCannotHaveNearlyEverythingRefused(t *testing.T
 		t.Errorf("%d%% of the last second's calls were admitted", percent)
 	}
 }
+
+func TestNewCartsAreRefusedFirstAndTheDriversWritesNever(t *testing.T) {
+	n := newNode()
+	n.main.wait = 3 * target
+	n.offer(callOf(command.CartReserve, ""), 4*burstCalls)
+	for _, c := range []struct {
+		op     command.Op
+		behind int64 // the fewest of the queues below behind which it is refused, or zero
+	}{
+		{command.CartReserve, 2 * leastCalls}, {command.CartPeek, 100 * leastCalls},
+		{command.CartCommit, 100 * leastCalls}, {command.CartRelease, 100 * leastCalls},
+		{command.CartLine, 0}, {command.CartNote, 0}, {command.CartTend, 0}, {command.StockSettle, 0},
+	} {
+		for _, underWay := range []int64{leastCalls / 2, 2 * leastCalls, 3 * leastCalls, 100 * leastCalls} {
+			quota := n.Open(Serving, underWay)
+			if want := c.behind == 0 || underWay < c.behind; quota.Take(callOf(c.op, "")) != want {
+				t.Errorf("op %d behind %d calls: admitted is not %v", c.op, underWay, want)
+			}
+		}
+	}
+}

@@ -132,3 +132,29 @@ func TestANodeCatchesUpAfterAPauseWithoutRefusing(t *testing.T) {
 		t.Errorf("%+v", o)
 	}
 }
+
+// The node of TestANodeThatKeepsUpRefusesNothingThoughItsTasksWait only seems to keep up, if its followers do not.
+func TestANodeWhoseFollowersAreBehindLeavesThemTime(t *testing.T) {
+	n := newBusyNode()
+	n.otherWork, n.isBehind = 7*time.Millisecond, true
+	if o := n.run(0.45, 5*time.Second); o.servedShare > 0.3 {
+		t.Errorf("while they are behind: %+v", o)
+	}
+	n.otherWork, n.isBehind = 0, false
+	n.run(0.45, time.Second)
+	if o := n.run(0.45, time.Second); o.refused > 0 {
+		t.Errorf("a second after they have caught up: %+v", o)
+	}
+}
+
+// Routers hold the excess back for a while after a refusal, and then send it all again.
+func TestALimitOutlastsTheThrottlesOfItsRouters(t *testing.T) {
+	n := newBusyNode()
+	n.run(1.5, 3*time.Second)
+	n.run(0.6, 500*time.Millisecond)
+	late := callOf(command.StockGet, "")
+	late.BacklogMillis = 100
+	if quota := n.Open(Serving, 2*leastCalls); quota.Take(late) {
+		t.Error("the node has forgotten its overload")
+	}
+}

@@ -65,3 +65,48 @@ func TestANodeThatRefusedEverythingIsSoonAskedAgain(t *testing.T) {
 		w.pass(time.Millisecond)
 	}
 }
+
+func TestANewCallIsNotSentThroughALongQueueAgainButAnEndingIs(t *testing.T) {
+	for op, wantCopies := range map[command.Op]int{command.StockGet: 1, command.CartRelease: 3} {
+		var w *world
+		w = newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+			w.After(40*time.Millisecond, func() { c.Fail(command.Overloaded, command.NodeLoad) })
+		})
+		call := w.submit("k", op)
+		w.pass(time.Second)
+		if call.want(t, command.Overloaded); len(w.copies) != wantCopies {
+			t.Errorf("op %d was sent %d times", op, len(w.copies))
+		}
+	}
+}
+
+func TestANodeThatHasJustCaughtUpIsNotFlooded(t *testing.T) {
+	const capacity, offered = 10, 100
+	quota := 0
+	w := newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+		if quota--; quota >= 0 {
+			done(c)
+		} else {
+			c.Fail(command.Overloaded, command.NodeLoad)
+		}
+	})
+	offer := func(millis, served int) (sent int) {
+		before := len(w.copies)
+		for range millis {
+			quota = served
+			for range offered {
+				w.submit("k", command.StockGet)
+			}
+			w.pass(time.Millisecond)
+		}
+		return len(w.copies) - before
+	}
+	offer(2000, capacity)
+	if sent := offer(300, offered); sent > 2*capacity*300 {
+		t.Errorf("in the 300 ms after its last refusal, the node was sent %d calls", sent)
+	}
+	offer(300, offered)
+	if sent := offer(100, offered); sent != offered*100 {
+		t.Errorf("after 600 ms without a refusal, it was sent only %d calls", sent)
+	}
+}
