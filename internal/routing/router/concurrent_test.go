@@ -95,10 +95,15 @@ func TestCallersDoNotQueueBehindARouterThatIsHeldUp(t *testing.T) {
 	if late, _ := start(); late.Status != command.Overloaded {
 		t.Errorf("a call behind a backlog is %v", late.Status)
 	}
+	ending := &command.Call{Caller: caller}
+	ending.Key, ending.Commands = "k", []command.Command{{Op: command.Release, ID: "hold"}}
+	if r.Start(ending, time.Minute) == (router.Ticket{}) {
+		t.Errorf("a release behind a backlog is %v", ending.Status)
+	}
 	close(rt.open)
 	held.Wait()
 	links.answering.Wait()
-	if done := caller.done.Load(); done != 1+burst || cancelled.Status != command.Unavailable {
+	if done := caller.done.Load(); done != 2+burst || cancelled.Status != command.Unavailable {
 		t.Errorf("%d calls are done, and the cancelled one is %v", done, cancelled.Status)
 	}
 }

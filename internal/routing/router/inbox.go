@@ -17,6 +17,7 @@ import (
 
 // New calls are refused once backlogCalls have lain in the inbox for backlogTime. Even to refuse a call takes the
 // lock, so a router that is offered more than it can do would otherwise come to every call after its deadline.
+// Calls of high priority are let in all the same, since refusing the others makes room for them.
 const backlogCalls, backlogTime = 1024, 5 * time.Millisecond
 
 // event is a call that has been started or cancelled, or a copy that has been answered.

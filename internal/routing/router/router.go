@@ -173,7 +173,7 @@ func (r *Router) StartAll(calls []*command.Call, timeout time.Duration, tickets 
 	var earliest, latest *event
 	arrived := r.arrive()
 	for i, c := range calls {
-		if !c.WaitOnOverload && !resumes(c) && r.inbox.backlogged(r.cfg.Runtime) {
+		if !c.WaitOnOverload && !c.HighPriority() && !resumes(c) && r.inbox.backlogged(r.cfg.Runtime) {
 			tickets[i] = Ticket{}
 			tooManyCalls.fill(c)
 			c.Finish(c.Status)
