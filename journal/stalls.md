@@ -1,0 +1,66 @@
+# Bulk writes take turns at the disk, because the log's syncs waited behind them
+
+## The problem
+
+With the shop's carts at a modest rate and half of the cores idle, writes stalled for about 100 ms now and then, while reads hardly noticed.
+[That decided most misses](one-entry-carts.md#what-the-patch-gains-by-itself) of the p99. The histograms of the stages are sampled and have no times, so they could not say why.
+
+## How we found it
+
+A leader now reports every entry that took 20 ms, in three stages, at the cost of one reading of the clock for each entry. The node keeps those
+at `/debug/slow`, and marks them in Go's execution trace. We traced three four-core nodes with 20 million rows for 31 s, in three runs each at
+9,000 and 18,000 carts a second, and listed what had taken over 10 ms during each bunch of slow entries: system calls, locks, running goroutines and
+collections. The VM's host was busy, and made it wait for a processor for 200 to 640 CPU-seconds in each run.
+
+These are the four worst bunches of the calmest run, at 9,000, in ms:
+
+| Slow entries | Ranges, of 23 | Queue, replicate, apply of the slowest | The log's sync | Beside it |
+|--:|--:|---|--:|---|
+| 101 | 23 | 45, 45, 2 | 45 | A run's last sync, 80 |
+| 69 | 23 | 66, 2, 5 | 58 | The sync of the runs' folder, 42 |
+| 69 | 23 | 43, 2, 7 | 46 | The deletion of a run, 45 |
+| 69 | 23 | 1, 41, 1 | 41 | A run's last sync, 26 |
+
+A stall strikes every range on every node at once, and its time is in replicating, or in the queue behind two uncommitted entries. A write that comes
+just after a sync has begun waits for that and for its own, so a sync of 45 ms is a stall of 90. In three runs there were also spells of 10 to 17 s in which
+the log's syncs took up to 180 ms. Pebble was then writing about nine tables a second on each node, against one or two otherwise.
+
+**A sync waits for everything that its device has been given.** Each writer began the write-back of every 512 KiB at once, which we believed kept the log's syncs short.
+But it never waited for that. So three compactions, a flush and Pebble's compaction could each hand the device 4 MiB, on each of three nodes, and the log's next sync paid for it all.
+The replicas of a range apply the same writes, so they tend to flush and compact at the same moments. A majority should then be slow together even on separate disks, which we did not try.
+
+Deletions do the same on a file system that discards. The state store paced its own, but the log's surplus segments, of 16 MiB, went one after another.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A fixed rate for bulk writes | Not built. It is a guess about the disk: too low for an import, or too high for a slow volume. |
+| Wait for each write-back, without a sync | Not built. A device with a cache accepts the data at once, and the log's sync still has to flush it. |
+| A piece for each sync of the log | Not built. It needs a timer for when the log is idle, and couples the two. |
+| **One piece at a time is synced, and sized by how long that takes** | **Chosen.** The device sets the pace, and there is no timer. |
+
+[Package `diskturns`](../internal/storage/diskturns/diskturns.go) wraps the node's file system, so no writer knows of it. A piece has 256 KiB to 4 MiB, and should take 3 ms, or six of the log's quickest syncs.
+With four in place of six, a model of a disk with syncs of 3 ms gave bulk work 52% of its bandwidth, and with six 58%. That is the cost on such a disk.
+
+## What it gains by itself
+
+`go test ./internal/storage/diskturns -bench .` has three logs, each beside four writers of 4 MiB files. This is four runs on a busy VM with a quick disk:
+
+| | The p99 of a log's sync, ms | Bulk work, MB/s |
+|---|---|---|
+| Writing back at once | 12.7, 10.5, 11.7, 12.7 | 1,530, 1,760, 1,460, 1,440 |
+| Turns | 6.9, 2.4, 3.1, 3.4 | 1,200, 1,800, 1,500, 1,350 |
+
+@@SHOP
+
+## Wrong guesses
+
+- **That the VM's disk had a rate limit**, since 100 ms is a common period for those. Where we could test it, it took 800 MB/s without a pause.
+- **The collector, a lock, and surveys of carts.** A marking was among the three longest things in one of the thirty worst bunches, and a survey in none. The one lock was Pebble's, behind a flush that the disk had held up.
+
+## What is left
+
+- A device can stall by itself. In the calm run above, one deletion of at most 4 MiB took 45 ms. Nothing in a node can hide that while a majority shares the device.
+- With a range for each store, most saves are over 64 KiB, and so stay in Pebble and are copied by its compactions. Turns spread that work, and do not remove it.
+- Followers that are behind took turns of 10 ms and more at a processor. [That is mended too](admitting-carts.md).
