@@ -15,20 +15,21 @@ const (
 // Every transfer has one taker, so this bounds a cluster's transfers too. The zero Budget is full, and so is that of a
 // node that has just started.
 type Budget struct {
-	spent float64
+	spent float64 // a share of the whole, so that what a node took while it had many replicas is not held against it for long
 	at    time.Duration
 }
 
 // Take pays for one leadership on a node with so many replicas, and reports whether the budget had room for it.
 func (b *Budget) Take(now time.Duration, replicas float64) bool {
-	whole := max(replicas, leastBudget)
-	b.spent, b.at = max(0, b.spent-whole*float64(now-b.at)/float64(refillTime)), now
-	if b.spent+1 > whole {
+	b.spent, b.at = max(0, b.spent-float64(now-b.at)/float64(refillTime)), now
+	if b.spent+price(replicas) > 1 {
 		return false
 	}
-	b.spent++
+	b.spent += price(replicas)
 	return true
 }
 
 // Refund undoes a Take whose transfer was never made.
-func (b *Budget) Refund() { b.spent = max(0, b.spent-1) }
+func (b *Budget) Refund(replicas float64) { b.spent = max(0, b.spent-price(replicas)) }
+
+func price(replicas float64) float64 { return 1 / max(replicas, leastBudget) }

@@ -30,6 +30,7 @@ type move struct {
 	parties    []party
 	copies     int // the parties that take a replica
 	agreed     bool
+	isOrdered  bool // the host has been told to make the transfer
 
 	began, offered, stepped time.Duration
 	waited                  time.Duration // before began, for its transferee to prepare
@@ -40,29 +41,32 @@ type move struct {
 type party struct {
 	node     keyspace.NodeID
 	role     role
+	leads    bool // the leadership comes or goes with its replica
 	answered bool
 	added    bool // its consent is spent: if the learner is lost, the store that it named is no more
 	store    keyspace.StoreID
 	load     placement.Load
 }
 
-func newMove(w *ledRange, to placement.Copyset) *move {
+func (v *mover) newMove(w *ledRange, to placement.Copyset) *move {
+	heir := v.view.HeirAtHome(&w.Range, to)
 	m := &move{ledRange: w, epoch: w.Epoch, weight: w.Weight, diskBytes: w.diskBytes, to: to}
 	for _, id := range placement.Newcomers(&w.Range, to) {
-		m.parties = append(m.parties, party{node: id, role: take})
+		m.parties = append(m.parties, party{node: id, role: take, leads: id == heir})
 		m.copies++
 	}
 	for _, member := range w.Members {
 		if !slices.Contains(to, member.Node) {
-			m.parties = append(m.parties, party{node: member.Node, role: shed})
+			m.parties = append(m.parties, party{node: member.Node, role: shed, leads: heir != 0 && member.Node == v.cfg.Node})
 		}
 	}
 	return m
 }
 
-func newTransfer(w *ledRange, self, transferee keyspace.NodeID) *move {
+func newTransfer(w *ledRange, self, transferee keyspace.NodeID, cause observe.Event) *move {
 	return &move{
-		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee, optional: true, cause: observe.TransferForBalance,
+		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee,
+		cause: cause, optional: cause == observe.TransferForBalance,
 		parties: []party{{node: transferee, role: lead}, {node: self, role: yield}},
 	}
 }
@@ -84,7 +88,9 @@ func (m *move) party(id keyspace.NodeID) *party {
 
 // awaits reports whether m cannot begin without p's answer. A repair does not
 // wait for the nodes that it leaves, which are often the trouble.
-func (m *move) awaits(p party) bool { return !p.answered && (m.optional || p.role == take) }
+func (m *move) awaits(p party) bool {
+	return !p.answered && (m.optional || p.role == take || p.role == lead)
+}
 
 // worthwhile checks an optional move against the loads that its parties have just given.
 func (m *move) worthwhile(b *placement.Balancer) bool {
@@ -94,7 +100,7 @@ func (m *move) worthwhile(b *placement.Balancer) bool {
 	}
 	var parties []placement.Party
 	for _, p := range m.parties {
-		parties = append(parties, placement.Party{Node: p.node, Takes: p.role == take, Held: p.load.Held})
+		parties = append(parties, placement.Party{Node: p.node, Takes: p.role == take, Leads: p.leads, Load: p.load})
 	}
 	return b.WorthMoving(m.weight, parties)
 }
@@ -104,7 +110,7 @@ func (v *mover) offer(m *move) {
 	for _, p := range m.parties {
 		if !p.answered {
 			flagged := m.endangered || m.scatters && p.role == lead
-			asked := message{kind: offer, rangeID: m.ledRange.ID, role: p.role, weight: m.weight, yes: flagged}
+			asked := message{kind: offer, rangeID: m.ledRange.ID, role: p.role, weight: m.weight, yes: flagged, leads: p.leads}
 			asked.load.Held[placement.Bytes] = m.diskBytes
 			v.send(p.node, asked)
 		}

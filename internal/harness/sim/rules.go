@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,14 +11,15 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
 // RulesChanged is counted beside the nodes' own events, when larch rule set or larch rule remove has succeeded.
 const RulesChanged observe.Event = "rules-changed"
 
-// setsRules reports whether a seed's operators set and remove rules.
-func setsRules(seed uint64) bool { return seed%11 < 4 }
+// setsRules reports whether a seed's operators set and remove rules. Most of those with regions do.
+func setsRules(seed uint64) bool { return seed%11 < 4 || seed%13 == 0 }
 
 // rulePrefixes make groups of the workload's keys, which are k00, k01 and so on. Some groups lie inside others.
 var rulePrefixes = []string{"k", "k0", "k1", "k2", "k07", "k12", "*/"}
@@ -33,8 +35,11 @@ func (r *run) changeRule() {
 		fleet := m.Directory.Fleet()
 		next, verb := fleet.Rules.Without(prefix), "remove"
 		if _, found := fleet.Rules.Find(prefix); !found {
-			next, _ = next.With(keyrules.Rule{Prefix: prefix, Together: true}) // it is valid
+			next, _ = next.With(keyrules.Rule{Prefix: prefix, Together: true, Placement: r.drawPlacement()}) // it is valid
 			verb = "set"
+		}
+		if fleet.CheckRuleChange(next, prefix) != nil {
+			return
 		}
 		trace := r.traceOutcome("%s the rule for %s", verb, prefix)
 		m.Directory.SetRules(fleet.RulesVersion, next, func(err error) {
@@ -43,6 +48,17 @@ func (r *run) changeRule() {
 			}
 		})
 	})
+}
+
+// drawPlacement draws nothing in a run without regions.
+func (r *run) drawPlacement() (p keyrules.Placement) {
+	if regions := r.Config.Regions; len(regions) > 0 {
+		for _, i := range r.Perm(len(regions))[:r.IntN(len(regions))] {
+			p.Home = append(p.Home, regions[i])
+		}
+		p.Survive = world.Pick(r.World, keyrules.SurviveDefault, keyrules.SurviveRegion)
+	}
+	return p
 }
 
 // requireRulesFollowed waits until every node has the same rules, every leader says that its ranges follow them, and no
@@ -56,13 +72,26 @@ func (r *run) requireRulesFollowed() {
 			}
 		}
 		for _, d := range r.Ranges()[1:] {
-			if err := r.breaksRules(d, version); err != nil {
+			if err := r.breaksRules(d, version); err != nil && !r.awaitsMending(d) {
 				return err
 			}
 		}
 		return nil
 	})
 	r.Settle(r.Now()+repairLimit, r.NeedsRepair)
+}
+
+// awaitsMending reports whether a leader on either side of d's Start is being refused a merge because of a recent larch
+// recover. That lasts a quarter of an hour, which is longer than a run.
+func (r *run) awaitsMending(d *keyspace.Descriptor) bool {
+	return slices.ContainsFunc(r.Ranges()[1:], func(other *keyspace.Descriptor) bool {
+		leader, _ := r.Leader(other.ID)
+		if leader == nil || other.ID != d.ID && !other.Borders(d) {
+			return false
+		}
+		progress := leader.Member().RuleProgress()
+		return !progress.Follows(other) && errors.Is(progress.Obstacle, host.ErrMending)
+	})
 }
 
 func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
@@ -75,8 +104,12 @@ func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
 	}
 	// The rest does not rely on the leader's judgement. Where no rule's prefix begins or ends, a group goes on.
 	rules := leader.Member().Directory.Fleet().Rules
+	if homes := rules.Of(d.Span).Home; len(homes) > 0 && leader.Region() != homes[0] {
+		return fmt.Errorf("%v is led by %v, and its homes are %v", d, leader, homes)
+	}
 	group := rules.At(d.Start).Group
-	endsAMatch := strings.HasSuffix(d.Start, "0") && rules.At(strings.TrimSuffix(d.Start, "0")+"/").Group != group
+	endsAMatch := strings.HasSuffix(d.Start, "0") &&
+		!rules.At(strings.TrimSuffix(d.Start, "0")+"/").Equal(rules.At(d.Start))
 	if endsAMatch || slices.ContainsFunc(rules.Rules(), func(rule keyrules.Rule) bool {
 		return d.Start == keyrules.PrefixEnd(rule.Prefix)
 	}) {
