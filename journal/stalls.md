@@ -52,7 +52,7 @@ With four in place of six, a model of a disk with syncs of 3 ms gave bulk work 5
 | Writing back at once | 12.7, 10.5, 11.7, 12.7 | 1,530, 1,760, 1,460, 1,440 |
 | Turns | 6.9, 2.4, 3.1, 3.4 | 1,200, 1,800, 1,500, 1,350 |
 
-@@SHOP
+**The shop itself has not been timed with and without the turns**, so we do not know how many of its misses they end.
 
 ## Wrong guesses
 
