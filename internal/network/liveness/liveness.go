@@ -94,6 +94,8 @@ type Self struct {
 	Syncs   func() uint64        // how many the log has had
 	// IsAbroad reports whether a node is in another region than this one. If it is nil, none is.
 	IsAbroad func(keyspace.NodeID) bool
+	// Ticked, unless it is nil, is told after each tick, when Finding may have changed. Its calls do not overlap.
+	Ticked func()
 }
 
 // Tracker exchanges heartbeats with the nodes that are watched, or that watch us.
@@ -287,6 +289,9 @@ func (t *Tracker) tick() {
 	t.publish()
 	t.mu.Unlock()
 	t.announce(died...)
+	if t.self.Ticked != nil {
+		t.self.Ticked()
+	}
 	if wait := min(period, due-now); wait < heartbeatPeriod {
 		t.cfg.Runtime.After(wait, t.tick) // probes and deadlines keep their own time
 	} else {
@@ -403,7 +408,13 @@ func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 	if b.watching {
 		l.wantsUntil = now + interestLasts
 	}
-	if b.echoBoot == t.boot && b.echo >= l.resetAt {
+	switch {
+	case b.echoBoot != t.boot || b.echo < l.resetAt:
+	case l.RoundTrip > 0 && b.hurry && b.echo == l.echo.Sent:
+		// A distant neighbour has given us up, and has heard nothing since. We answer at once. Unless it echoes that,
+		// the link works only one way, and to wait out echoLimit as well would leave its ranges unserved for long.
+		l.liveUntil = min(l.liveUntil, now+probedGapLimit+l.resendTime())
+	default:
 		l.liveUntil, l.echo = max(l.liveUntil, b.echo+echoLimit+l.resendTime()), Echo{Node: l.node, Sent: b.echo, Directory: b.Directory}
 	}
 	if !l.Live && now <= l.liveUntil {

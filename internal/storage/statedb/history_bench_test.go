@@ -88,7 +88,7 @@ func reportReads(b *testing.B, a *aisle, r *statedb.Range) {
 	}
 }
 
-// tradeCarts returns one second's writes. So that a short run has a long one's mix, carts end within seconds.
+// tradeCarts returns one second's writes. So that a short run has a long one's mix, carts end within 40 s.
 func (a *aisle) tradeCarts(second int) []command.Request {
 	for range cartsPerSecond {
 		name := "larchmont/store/0" + strconv.Itoa(a.store) + "/cart/" + a.randomID()
@@ -103,7 +103,7 @@ func (a *aisle) tradeCarts(second int) []command.Request {
 			lines = command.AppendLines(lines, command.Line{Key: a.popularKey(), Quantity: 1 + a.random.Int64N(3)})
 		}
 		then(0, command.Command{Op: command.CartReserve, N: 1, M: cartTTL.Milliseconds(), Value: string(lines)})
-		if thinking := 4 + a.random.IntN(4); a.random.IntN(10) < 7 {
+		if thinking := 20 + a.random.IntN(20); a.random.IntN(10) < 7 {
 			then(thinking, command.Command{Op: command.CartExtend, M: (cartTTL + time.Minute).Milliseconds()})
 			then(thinking, command.Command{Op: command.CartCommit, N: 1})
 		} else { // this also stands for an expiry
