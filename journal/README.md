@@ -141,6 +141,8 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [The Redis port leaves refusing to the router](refusing-redis-streams.md) | We expected a refusal in the port to cost next to nothing. |
 | [A node refuses only while it has other work, and a busy range returns to its fast path](refusing-without-idling.md) | We steered two queues with one limit, by a wait that refusing does not shorten. |
 | [Chores take what callers leave of a node](chores.md) | We took an import for the cause of a stall that came from the export before it. |
+| [Bulk writes take turns at the disk](stalls.md) | We believed that starting each write-back early kept the log's syncs short. Nothing waited for it. |
+| [An overloaded node takes only what its followers can apply](admitting-carts.md) | Short turns for followers looked like a gain of a quarter, and were a loan. |
 
 ## Clients and APIs
 

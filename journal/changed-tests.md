@@ -587,3 +587,5 @@ A fourth review checked those two, and tightened both. Nobody has checked its ti
 | `TestStatusWarnsBeforeIDsOutgrowTheDiskAndAShorterWindowFreesAFullOne` | It waited for any warning, and now for the one about ids, since the history's comes first. |
 | `TestAPacerSavesNothingUp` | Deleted with the pacer. `TestBytesAreLimitedAndNoneAreSavedUp` holds the same rule for chores. |
 | `TestRoundTripsDoNotKeepADistantVoterBehindForAMinute` | It passed only because chunks grew. `TestDistanceCostsATransferOnlyAFewRoundTrips` replaces it, with 70 ms and a limit of 3 s. |
+| `TestDeletionsAreSpacedOutOnlyWhileThereIsRoomToSpare` | Deleted with its mechanism. `TestDeletionsAreSpacedOutOnlyBesideALogThatIsSyncing` replaces it. A disk that is short of room now pauses too, for 10 ms a file. |
+| `TestCallersDoNotQueueBehindARouterThatIsHeldUp` | It also starts a release, which must get through. |

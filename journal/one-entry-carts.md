@@ -73,7 +73,7 @@ Each cell has the p99 of reserves in ms, and the CPU µs a cart on all nodes. Bo
 | | 22,500 | **1,360**; 505 | **129**; 391 | 12.5; 389 |
 
 The first trial at 22,500 made only 18,951 carts a second, while it was being profiled, and 664,453 of its answers showed a late expiry. In that profile, look-ups in saved runs took 27% of a node's CPU,
-merging runs 17%, executing 15% and checksums 7%. Both builds have stalls of about 100 ms in writes alone, with half of the cores idle. They decide most misses.
+merging runs 17%, executing 15% and checksums 7%. Both builds have stalls of about 100 ms in writes alone, with half of the cores idle. They decide most misses, and [are the log's syncs waiting behind bulk writes](stalls.md).
 
 Without a range for each store, a cart's name sorts apart from its keys, so few carts are local and one entry gains little.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With the shop's carts at a modest rate and half of the cores idle, writes stalled for about 100 ms now and then, while reads hardly noticed.
-[That decided most misses](one-entry-carts.md#what-the-patch-gains-by-itself) of the p99. The histograms of the stages are sampled and have no times, so they could not say why.
+[That decided most misses](one-entry-carts.md#what-one-entry-gains-by-itself) of the p99. The histograms of the stages are sampled and have no times, so they could not say why.
 
 ## How we found it
 
