@@ -92,6 +92,30 @@ We met that cliff by accident, with a benchmark that had too many small files: a
 With a day's names, 20 million in each store, a cart cost 35.4 µs against 35.1, and read 3.56 pages against 3.44. The kernel had all the files cached.
 A name takes about 63 bytes on disk. Its index takes 0.7 in memory, and its filter 2.3 when whole.
 
+## All together
+
+| The benchmark, before and after | Look-ups | Reads | Merges | Saves | Executing | In all | Pages read from files |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Carts, in minutes 27 to 40, on a machine so busy that executing took twice its usual time | 48.1; 30.9 | 4.9; 7.5 | 10.0; 15.4 | 5.1; 4.9 | 18.5; 19.5 | 87; 79 | 8.8; 4.4 |
+| Baskets of single holds, 550 a second in one followed store, in minutes 15 to 22 | 102; 38.5 | | 10.6; 11.9 | 9.3; 7.7 | 22.3; 16.7 | 145; 75 | 22.7; 6.0 |
+
+The two builds of the first row ended at different times, and so met different loads: trust its counts more than its times. Merges did get dearer, since followers now merge rows in twos.
+An earlier run of nearly the final build, on calmer cores, took 43.7 µs in those minutes, against 34.1 in the sixth to eighth.
+
+Three nodes of four cores then took turns with and without most of these changes, on a 32-core VM. The last two, of segments and of short scans, were not in that build.
+
+```sh
+larch bench --local --profile larchmont --keys 69000000 --time-scale 20 --fill none --id-window 24h --warmup 25s --duration 20s --rate 30000
+```
+
+| Run | Without: CPU µs a cart on all nodes; p99 of reserves, ms | With | Seconds that the host withheld: without; with |
+|---|--:|--:|--:|
+| 1 | 417; 2,097, and only 18,064 carts a second | 287; 39 | 787; 494 |
+| 2 | 315; 66 | 283; 23 | 363; 245 |
+| 3 | 307; 76 | 269; 14, which held | 448; 8 |
+
+No answer was wrong. The host was busy, and more so in the runs without, so the latencies prove little. The store was small and young, with 465,000 open carts.
+
 ## What lost, or was not built
 
 | Idea | Why not |
