@@ -29,6 +29,10 @@ const (
 	// Two pieces merge while they take less than mergeEffort together.
 	saturatedEffort, mergeEffort = 0.9, 0.6
 	effortMemory                 = 3 * time.Second
+	// fairCartShare is the part of a range's writes above which carts would lose more by a split than the rest gain.
+	fairCartShare = 0.1
+	// leastIdleCores is how much of a processor a node must have unused, for a split of a group to be of use.
+	leastIdleCores = 0.5
 	// leastEffortAge is for how long a range's effort is measured before a merge relies on it.
 	leastEffortAge = time.Second
 )
@@ -70,31 +74,49 @@ func (m *meter) sure() float64 { return max(min(m.latest, m.smooth), 0.8*m.lates
 // halve allows for a split, until the next reading.
 func (m *meter) halve() { *m = meter{smooth: m.smooth / 2} }
 
-// effortMeter follows the share of one worker's time that applying a range takes.
+// effortMeter follows the share of one worker's time that applying a range takes, as far as a split would relieve it.
+//
+// A round counts as idle if the range took part of an import, which goes as fast as it can however the ranges are cut.
+// It does too if carts made a fair part of the writes. Those cost several times as much once they span two ranges, so
+// half a store carries fewer than the whole one: see journal/rules.md.
 type effortMeter struct {
-	spent   time.Duration
-	loads   uint64
+	last    effortReading
 	at, age time.Duration
 	latest  float64 // over the last round
 	smooth  float64
 }
 
-// read counts the time of a round as idle if the range took part of an import. An import goes as fast as it can
-// however the ranges are cut, and is no reason to part a group.
+type effortReading struct {
+	spent                     time.Duration
+	writes, cartWrites, loads uint64
+}
+
 func (m *effortMeter) read(status *host.Status, now time.Duration) {
+	reading := effortReading{status.Effort, status.Writes, status.CartWrites, status.Loads}
 	if elapsed := now - m.at; m.at != 0 && elapsed > 0 {
-		if m.latest = 0; status.Loads == m.loads && status.Effort > m.spent {
-			m.latest = float64(status.Effort-m.spent) / float64(elapsed)
+		hasCarts := float64(reading.cartWrites-m.last.cartWrites) > fairCartShare*float64(reading.writes-m.last.writes)
+		if m.latest = 0; !hasCarts && reading.loads == m.last.loads && reading.spent > m.last.spent {
+			m.latest = float64(reading.spent-m.last.spent) / float64(elapsed)
 		}
 		m.age += elapsed
 		m.smooth += (m.latest - m.smooth) * min(1, float64(elapsed)/float64(min(m.age, effortMemory)))
 	}
-	m.spent, m.loads, m.at = status.Effort, status.Loads, now
+	m.last, m.at = reading, now
 }
 
 // isSaturated reports whether one range cannot carry the traffic. A single long pause of its worker is not enough.
 func (m *effortMeter) isSaturated() bool {
 	return m.age >= effortMemory && m.smooth >= saturatedEffort && m.latest >= mergeEffort
+}
+
+// mayPartGroups reports whether w needs a second worker, and the node has a processor for one. Without that, its effort
+// may be only a wait for a processor, and a split would make its carts dearer just when there is least to spare.
+func (p *splitter) mayPartGroups(w *ledRange) bool {
+	if !w.effort.isSaturated() {
+		return false
+	}
+	processors := p.cfg.Processors()
+	return float64(processors.Cores)*(1-processors.Occupied) >= leastIdleCores
 }
 
 // trial is the search for a key at which to split a hot range. One sample
@@ -117,7 +139,7 @@ func (p *splitter) splitHot(led []*ledRange) {
 		if w.trial != nil {
 			rate *= 2 // so that noise does not end a trial
 		}
-		staysWhole := w.IsDirectory() || p.isOfOneGroup(w) && !w.effort.isSaturated()
+		staysWhole := w.IsDirectory() || p.isOfOneGroup(w) && !p.mayPartGroups(w)
 		if !wanted || staysWhole || w.splitting || !p.balancer.Hot(rate, p.cfg.SplitRate) {
 			w.trial = nil
 			continue
@@ -136,7 +158,7 @@ func (p *splitter) try(w *ledRange) {
 		w.trial = &trial{since: now} // those keys are from some earlier trial
 		return
 	}
-	if !w.effort.isSaturated() { // each group then counts as one key, which no cut can part
+	if !p.mayPartGroups(w) { // each group then counts as one key, which no cut can part
 		for i, key := range keys {
 			if w.Contains(key) {
 				keys[i] = max(p.rules().OutsideGroups(key), w.Start)
