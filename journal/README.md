@@ -127,6 +127,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [An aged node makes a quarter of the garbage, and looks in fewer runs](the-fortieth-minute.md) | We thought that a run costs a look-up 25 ns, and that the generator grows dearer with age. |
 | [An aged node's tail comes from collections and bursts of expiries](the-aged-tail.md) | We thought that a sync which keeps its processor wastes it, and that a marking takes only a quarter of a node. |
 | [A read of many keys starts all its calls together](reads-of-many-keys.md) | We took rounds for the cause, and on a quiet machine there were none. |
+| [The trees stay, and a store-sized range asks them less](trees-of-a-store.md) | We expected 11 µs from giving followers the pool. It is full, and what they take, leaders lose. |
 
 ## Overload and memory
 

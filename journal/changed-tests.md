@@ -589,3 +589,5 @@ A fourth review checked those two, and tightened both. Nobody has checked its ti
 | `TestRoundTripsDoNotKeepADistantVoterBehindForAMinute` | It passed only because chunks grew. `TestDistanceCostsATransferOnlyAFewRoundTrips` replaces it, with 70 ms and a limit of 3 s. |
 | `TestDeletionsAreSpacedOutOnlyWhileThereIsRoomToSpare` | Deleted with its mechanism. `TestDeletionsAreSpacedOutOnlyBesideALogThatIsSyncing` replaces it. A disk that is short of room now pauses too, for 10 ms a file. |
 | `TestCallersDoNotQueueBehindARouterThatIsHeldUp` | It also starts a release, which must get through. |
+| `TestTheOldestIDsKeepTheirFiltersOnlyAsFarAsMemoryAllows` | Filters are folded before they are dropped, so it demands 20 to 83 reads where it demanded 250 to 750. |
+| `TestALargeRunIsJournalledInPieces`, `TestARunThatLacksAPieceIsNotLoaded`, statedb's `stocked` | The set-up keeps large saves out of segments, or flushes once more. No assertion changed. |
