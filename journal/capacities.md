@@ -46,14 +46,22 @@ The transfer that gains most goes first, where a random one did. We did not meas
 With 120 whole nodes, all came to rest within a minute, but n1 stayed at 2.25 times its limit. The budget was counted in transfers, and refilled in proportion to a node's replicas. A founder's partners
 take hundreds of leaderships while they have all 960 replicas, and then owe those at the pace of a node with 24: for hours. We found that by reading, not from a trace. The budget is now counted in shares of itself.
 
+With that, the 120 made 174 transfers in the first minute and 10 in the second, and no node stayed overloaded.
+
+## A tail of late transfers
+
+Those ten, and one or two with other seeds on small fleets, came long after the rest. A transfer that is just not worth making is made sooner or later, when the rates happen to be measured in its favour.
+So a node that has made none for 5 s now leaves a gap of 12% alone, where it closes one down to 6% while it is at work. In the model, the later transfers of 1,000 nodes fell from 3 to 1, and evening out took a quarter fewer.
+Twelve whole nodes still make 0 to 3 in the second minute, over eight seeds, after 12 to 21 in the first. We did not trace those. Our first tests demanded none, and passed only with some seeds.
+
 RESULTS120
 
 Simulating 120 whole nodes for three minutes takes ten, most of it for probes. We estimated two hours for 1,000, and ran the real gauge, budget and balancer in a model instead, in which replicas stay put:
 
 | Nodes | Transfers to even out | In the minute after the limits | In the next three | Left overloaded |
 |--:|--:|--:|--:|--:|
-| 120 | 95 | 149 | 0 | 0 |
-| 1,000 | 766 | 1,327 | 3 | 0 |
+| 120 | 80 | 131 | 0 | 0 |
+| 1,000 | 579 | 1,167 | 1 | 0 |
 
 ## A stopping node chooses its heirs by load
 
@@ -63,10 +71,12 @@ The rebalancer now hands them over, the busiest first, to the voter that would l
 That changed the order of the transfers, and [brought out a fault of the router's probe](bugs/slow-sync-stop-gives-unknown.md): with syncs of 300 ms, 16 seeds of 24 had a write of over 2 s, where none had had one.
 **Wrong guesses:** that the heir was not abreast at the moment that it was asked, and that the node left too soon. Retrying changed nothing, and staying three times as long saved 0.3 s.
 
-BENCH
+In the simulator, one of three nodes at three fifths of their limit stops without a refusal. On real processes we have only one trial, on a machine that was busy with other work: three two-core nodes, 2 million rows and
+2,500 carts a second, which is well below their limit. Three planned reboots had no command refused or given up. In the trial before it, a node was left one core: it withdrew for 5 s, came back at half of that core,
+and 198 of 1.3 million commands were given up. Other processes were taking its cores too, so that says little. Neither has been run on a quiet machine.
 
 ## Not tried
 
-- Real machines, and twelve real processes. The queue model has no admission, so refusals as a sign of pressure were tested only in the two models.
+- Real machines, twelve real processes, and three nodes that become six under load. The queue model has no admission, so refusals as a sign of pressure were tested only in the two models.
 - Moving replicas off a small node. It follows as many ranges as a large one.
 - Reading a cgroup's quota. Feedback finds it.

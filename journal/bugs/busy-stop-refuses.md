@@ -20,4 +20,6 @@ Three one-core nodes had a million rows in 200 ranges. The builds took turns, fo
 **Still open.** A busy stop refuses fewer commands, and not none. Where two nodes cannot do the work of three, no fix exists but to refuse the stop. At 170,000 they can: the first reboot of a run mostly cost little.
 The later ones come while the node before has only just returned, and we did not trace them.
 
-**Tests.** Those in `goodput_test.go` and `reentry_test.go`. `TestAPlannedStopOfABusyNodeRefusesNothing` is expected to fail, and shows only the lack of capacity.
+**Later.** A stopping node now [chooses its heirs by their loads, and has them warm its ranges](../capacities.md#a-stopping-node-chooses-its-heirs-by-load). That has not been timed on real nodes near their limit.
+
+**Tests.** Those in `goodput_test.go` and `reentry_test.go`. `TestAPlannedStopOfABusyNodeRefusesNothing` passes at three fifths of the nodes' limit. At four fifths it showed only the lack of capacity.

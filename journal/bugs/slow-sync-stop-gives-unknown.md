@@ -23,7 +23,7 @@ after a crash it could stand in the same term with a shorter log, and count the 
 
 **Later.** The router's probe read the first key, and so could itself wait for a new leader's first commit. With syncs of 300 ms and another order of transfers, 16 seeds of 24 had a write of over 2 s.
 A node that is only silent is now probed without a key, which it refuses at once, and the slowest write of those seeds takes 1.2 s. In six seeds each with three and five replicas, none takes over 2.5 s up to syncs of 450 ms.
-A keyless probe of a node that is already avoided was wrong: one that is unsure of its tokens then passed for usable.
+A keyless probe of a node that is already avoided was wrong: one that is unsure of its tokens then passed for usable. The refusal comes from a worker, or a node whose workers are stalled would pass too.
 
 **Still open.** Five replicas need a third vote, which is a third wait. At 200 ms a sync, a write then takes up to 1.06 s, and an `INCR` has 0.83 s.
 

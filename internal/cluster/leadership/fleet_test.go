@@ -136,6 +136,9 @@ func (f *modelFleet) balance(n *modelNode, heard []placement.Load) (transfers in
 
 // One machine in four can serve only 70% of an even share.
 func TestLargeUnequalFleetsComeToRest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes some seconds")
+	}
 	for _, nodes := range []int{120, 1000} {
 		f := newModelFleet(nodes)
 		t.Logf("%d nodes even out with %d transfers", nodes, f.run(30*time.Second))

@@ -110,6 +110,9 @@ func (c *chain) watch(d time.Duration) int {
 
 // One machine in four can serve only 70% of an even share. The others have room for the rest.
 func TestUnequalNodesComeToRest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes some seconds, and minutes with the race detector")
+	}
 	c := newChain(t, *unequalNodes)
 	c.watch(30 * time.Second)
 	isWeak := func(i int) bool { return i%4 == 0 }
@@ -119,7 +122,7 @@ func TestUnequalNodesComeToRest(t *testing.T) {
 		}
 	}
 	c.watch(time.Minute)
-	// A node that is just at its limit may take its last step down late. Churn would be several times as many.
+	// A few transfers can come late. Churn would be many times as many.
 	if elections := c.watch(time.Minute); elections > len(c.Machines)/2 {
 		t.Errorf("there were %d elections in the second minute", elections)
 	}
@@ -139,6 +142,9 @@ func TestUnequalNodesComeToRest(t *testing.T) {
 }
 
 func TestAnOverloadThatAllNodesShareMovesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes some seconds, and minutes with the race detector")
+	}
 	c := newChain(t, 6)
 	c.watch(time.Minute)
 	for i := range c.limits {
