@@ -51,10 +51,8 @@ With that, the 120 made 174 transfers in the first minute and 10 in the second, 
 ## A tail of late transfers
 
 Those ten, and one or two with other seeds on small fleets, came long after the rest. A transfer that is just not worth making is made sooner or later, when the rates happen to be measured in its favour.
-So a node that has made none for 5 s now leaves a gap of 12% alone, where it closes one down to 6% while it is at work. In the model, the later transfers of 1,000 nodes fell from 3 to 1, and evening out took a quarter fewer.
+So a node that has made none for 5 s now leaves a gap of 12% alone, where it closes one down to 6% while it is at work. The 120 whole nodes then made 185 and 2. In the model, the later transfers of 1,000 nodes fell from 3 to 1, and evening out took a quarter fewer.
 Twelve whole nodes still make 0 to 3 in the second minute, over eight seeds, after 12 to 21 in the first. We did not trace those. Our first tests demanded none, and passed only with some seeds.
-
-RESULTS120
 
 Simulating 120 whole nodes for three minutes takes ten, most of it for probes. We estimated two hours for 1,000, and ran the real gauge, budget and balancer in a model instead, in which replicas stay put:
 

@@ -1,8 +1,8 @@
 // Package keyrules holds the rules that an operator sets with larch rule, and says what they mean for a key or a range.
 //
 // A rule has a prefix, in which a * stands for the rest of a segment, up to the next slash. The bytes of a key that the
-// prefix matches are the rule's match on that key: larchmont/store/*/ has the match larchmont/store/0412/ on every key of
-// that store. A match of a rule that keeps keys together is a group.
+// prefix matches are the rule's match on that key: larchmont/store/*/ has the match larchmont/store/0412/ on every key
+// of that store. A match of a rule that keeps keys together is a group.
 //
 // Rules decide where ranges begin and where they live. No answer depends on them, so nodes may hear of a change at
 // different times. Everything here is a pure function, and a Set is immutable.

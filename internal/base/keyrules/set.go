@@ -137,8 +137,8 @@ func (s Set) At(key string) (settings Settings) {
 // keys that it holds have that placement: see Edge and FixedEdges.
 func (s Set) Of(span keyspace.Span) Placement { return s.At(span.Start).Placement }
 
-// SameUntil returns a later key, before which all keys have the same settings as this one. It is empty if all later keys
-// have. So a search for the keys with other settings can skip to there.
+// SameUntil returns a later key, before which all keys have the same settings as this one. It is empty if all later
+// keys have. So a search for the keys with other settings can skip to there.
 func (s Set) SameUntil(key string) (until string) {
 	if i, _ := slices.BinarySearch(s.heads, key+"\x00"); i < len(s.heads) {
 		until = s.heads[i]
@@ -152,8 +152,8 @@ func (s Set) SameUntil(key string) (until string) {
 }
 
 // Edge returns where to cut between two ascending keys whose settings differ. The result is after the first, is at most
-// the second, and has the second's settings. It is the start or the end of a match, and never just a key that happens to
-// be there, so a key that is added to the second one's group later falls on the same side.
+// the second, and has the second's settings. It is the start or the end of a match, and never just a key that happens
+// to be there, so a key that is added to the second one's group later falls on the same side.
 func (s Set) Edge(before, key string) string {
 	edge := before
 	for r := range s.candidates(key) {

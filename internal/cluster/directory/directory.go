@@ -178,7 +178,8 @@ func (d *Directory) announce(done func()) {
 			n.Zone, n.Store, n.Mount, n.Gone = self.Zone, self.Store, self.Mount, false
 			n.Build, n.Format = self.Build, d.cfg.FolderFormat()
 			if recordsRegions(d.Formats().Active) {
-				// A forgotten flag must not undo what the ranges survive, so a region can be changed but not taken away.
+				// A forgotten flag must not undo what the ranges survive, so a region can be changed but not taken
+				// away.
 				n.Region = cmp.Or(self.Region, n.Region)
 			}
 		}

@@ -9,8 +9,9 @@ const (
 	refillTime = 20 * time.Minute
 )
 
-// Budget bounds the leaderships that a node takes for the sake of balance, whatever loads and capacities do. It may take as
-// many as it has replicas, which is enough to come back from an outage at once, and then a twentieth of that a minute.
+// Budget bounds the leaderships that a node takes for the sake of balance, whatever loads and capacities do. It may
+// take as many as it has replicas, which is enough to come back from an outage at once, and then a twentieth of that a
+// minute.
 //
 // Every transfer has one taker, so this bounds a cluster's transfers too. The zero Budget is full, and so is that of a
 // node that has just started.

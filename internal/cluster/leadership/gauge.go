@@ -16,14 +16,15 @@ const (
 
 	// pressureLasts is how long a node counts as pressed after the last sign of it. Refusals come in bursts.
 	pressureLasts = 2 * time.Second
-	// A node lowers its level after firstCutAfter of pressure, which outlasts a cold start or a compaction. Each further
-	// step takes nextCutAfter, in which the last one's transfers are made and the probes see their effect.
+	// A node lowers its level after firstCutAfter of pressure, which outlasts a cold start or a compaction. Each
+	// further step takes nextCutAfter, in which the last one's transfers are made and the probes see their effect.
 	firstCutAfter, nextCutAfter = 10 * time.Second, 5 * time.Second
-	// mostExcess is how much more a node may carry for its capacity than a neighbour at ease, and still blame itself for
-	// its pressure. Beyond that the load is to blame, as with one hot key, and would press any node that took it.
+	// mostExcess is how much more a node may carry for its capacity than a neighbour at ease, and still blame itself
+	// for its pressure. Beyond that the load is to blame, as with one hot key, and would press any node that took it.
 	mostExcess = 1.5
 
-	// A lowered level is held for firstHold, and for twice as long after each relapse. It then rises a step each riseEvery.
+	// A lowered level is held for firstHold, and for twice as long after each relapse. It then rises a step each
+	// riseEvery.
 	firstHold, longestHold = 5 * time.Minute, time.Hour
 	riseEvery              = 15 * time.Second
 
@@ -92,8 +93,8 @@ type Outcome struct {
 
 // Gauge finds a node's capacity by feedback. It is pure, and the zero Gauge is that of a healthy node.
 //
-// A node that has been relieved always looks well, so looking well is no reason to give it the same load again. Its level
-// therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold.
+// A node that has been relieved always looks well, so looking well is no reason to give it the same load again. Its
+// level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold.
 type Gauge struct {
 	cores int
 	level float64

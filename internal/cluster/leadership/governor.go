@@ -4,8 +4,8 @@
 // capacities, and package rebalancer makes the transfers, for which a node pays from its Budget. The capacity is the
 // node's cores, times a level that falls while the node cannot cope and its neighbours can; see Gauge.
 //
-// Only a node that is slow whatever it leads gives up all its leaderships. That goes by way of its health, as for one that
-// is stalled or full, and so waits for no rebalancer and no budget.
+// Only a node that is slow whatever it leads gives up all its leaderships. That goes by way of its health, as for one
+// that is stalled or full, and so waits for no rebalancer and no budget.
 //
 // All of this decides who had better lead, and never who may.
 package leadership

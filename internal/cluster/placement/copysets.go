@@ -99,7 +99,8 @@ func newDraft(f *directory.Fleet, nodes []directory.Node) *draft {
 	return d
 }
 
-// fewestPerDomain returns how many of a set's places one region or zone must be allowed, for the nodes to fill them all.
+// fewestPerDomain returns how many of a set's places one region or zone must be allowed, for the nodes to fill them
+// all.
 func fewestPerDomain(nodes []directory.Node, domainOf func(directory.Node) string, places int) int {
 	most := 1
 	for directory.Places(nodes, domainOf, most) < places {

@@ -79,8 +79,9 @@ func (v *View) mayLead(r *Range, m keyspace.Member) bool {
 	return m.Node != v.Self && m.Stays() && v.accepts(m.Node) && !v.Nodes[m.Node].Declining && v.works(r, m.Node)
 }
 
-// Heir returns the voter that had best lead r if this node does not, among those that suit, and counts r as led by it. It
-// is the one nearest to r's home, and then the one that would lead least for its capacity. It is zero if there is none.
+// Heir returns the voter that had best lead r if this node does not, among those that suit, and counts r as led by it.
+// It is the one nearest to r's home, and then the one that would lead least for its capacity. It is zero if there is
+// none.
 func (b *Balancer) Heir(r *Range, suits func(keyspace.NodeID) bool) (best keyspace.NodeID) {
 	var bestRank [2]float64
 	for _, m := range r.Members {

@@ -46,8 +46,8 @@ func poolsOf(f *directory.Fleet, regions directory.Regions) pools {
 }
 
 // candidates returns those of some nodes that are in service. If they cannot fill one set, with at most so many in one
-// region or zone, others stay on. A replica that is draining or away is better than none, and better than one that would
-// give a region or a zone the majority.
+// region or zone, others stay on. A replica that is draining or away is better than none, and better than one that
+// would give a region or a zone the majority.
 func candidates(f *directory.Fleet, nodes []directory.Node, domainOf func(directory.Node) string, most int) []directory.Node {
 	var serving, spare []directory.Node
 	for _, n := range nodes {

@@ -6,9 +6,10 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
-// Destination returns the copyset that a range which is not Settled should be on: of those that its rules allow, the one
-// that it is nearest to. So a move that lost its leader is undone if the new voters have yet to be named, and finished if
-// they have been. If no copyset can take the range, it returns its present voters, and more if those are very few.
+// Destination returns the copyset that a range which is not Settled should be on: of those that its rules allow, the
+// one that it is nearest to. So a move that lost its leader is undone if the new voters have yet to be named, and
+// finished if they have been. If no copyset can take the range, it returns its present voters, and more if those are
+// very few.
 func (v *View) Destination(r *Range) Copyset {
 	if r.IsJoint() {
 		return r.unbroken(r.StayingVoters())

@@ -102,8 +102,8 @@ func (l *Layout) index(sets []Copyset) {
 	}
 }
 
-// apportion gives each zone the part of the ranges that it has of the places in copysets. Among several regions, a place
-// is open to any zone of its region.
+// apportion gives each zone the part of the ranges that it has of the places in copysets. Among several regions, a
+// place is open to any zone of its region.
 func (l *Layout) apportion() {
 	domainOf := func(n directory.Node) string { return n.Zone }
 	if len(l.regions) > 1 {
@@ -147,7 +147,8 @@ func (l *Layout) Around(node keyspace.NodeID) []Copyset {
 	return around
 }
 
-// ofCompatriots returns a copyset for each of a few other nodes in a node's region. Only they can lead its ranges from home.
+// ofCompatriots returns a copyset for each of a few other nodes in a node's region. Only they can lead its ranges from
+// home.
 func (l *Layout) ofCompatriots(node keyspace.NodeID) (sets []Copyset) {
 	const few = 3
 	others := slices.DeleteFunc(slices.Clone(l.regions[l.regionOf(node)]), func(n directory.Node) bool { return len(l.Of(n.ID)) == 0 })

@@ -16,7 +16,8 @@ import (
 const (
 	// handOverTime bounds all that. The host then transfers what is left, to whoever can take it.
 	handOverTime = 3 * time.Second
-	// A node with callers begins its transfers in so many steps, since many elections at once would overload the others.
+	// A node with callers begins its transfers in so many steps, since many elections at once would overload the
+	// others.
 	handOverSteps, handOverPeriod = 15, 100 * time.Millisecond
 )
 

@@ -14,18 +14,19 @@ import (
 const (
 	// maxTransfers bounds those that are begun in a round. The rest is found again in the next.
 	maxTransfers = 512
-	// A leader that serves busyRate transfers only one in busyShare of its ranges in a round, since a new leader has none
-	// of a range's pages in its buffer pool.
+	// A leader that serves busyRate transfers only one in busyShare of its ranges in a round, since a new leader has
+	// none of a range's pages in its buffer pool.
 	busyShare = 16
-	// declineLasts is how long a node that has declined a leadership is offered none. Otherwise one that is catching up,
-	// and leads nothing, would draw every offer, and the others would never even out their loads.
+	// declineLasts is how long a node that has declined a leadership is offered none. Otherwise one that is catching
+	// up, and leads nothing, would draw every offer, and the others would never even out their loads.
 	declineLasts = time.Second
 	// homeSteadyTime is how long a node must have been well before leaderships go home to it. They do not pay from its
 	// budget, so this is what bounds the transfers to a region that comes and goes.
 	homeSteadyTime = 5 * time.Second
 )
 
-// leaders begins the transfers that a node makes by choice. The mover carries them out, and transferee.go has the taker's part.
+// leaders begins the transfers that a node makes by choice. The mover carries them out, and transferee.go has the
+// taker's part.
 type leaders struct {
 	*Rebalancer
 	decliningUntil map[keyspace.NodeID]time.Duration

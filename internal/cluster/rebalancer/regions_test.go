@@ -61,7 +61,8 @@ func (c *country) setRules(placements ...keyrules.Placement) {
 	c.Require("the rules are set", 5*time.Second, func() bool { return isSet })
 }
 
-// within waits until trouble returns nil, and no range is half moved. Writes go on, so followers are seldom quite current.
+// within waits until trouble returns nil, and no range is half moved. Writes go on, so followers are seldom quite
+// current.
 func (c *country) within(limit time.Duration, trouble func() error) {
 	c.t.Helper()
 	c.Settle(c.Now()+limit, func() error {

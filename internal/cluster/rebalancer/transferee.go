@@ -42,7 +42,8 @@ func (r *receiver) answerOffer(from keyspace.NodeID, o message) message {
 	return answer
 }
 
-// isStopping reports whether a neighbour must be rid of its leaderships, so that being busy is no reason to decline one.
+// isStopping reports whether a neighbour must be rid of its leaderships, so that being busy is no reason to decline
+// one.
 func (r *receiver) isStopping(id keyspace.NodeID) bool { return r.cfg.Liveness.Get(id).Leaving }
 
 // isForBalance reports whether a leadership is offered only for the sake of balance, and so must be paid for.

@@ -159,8 +159,8 @@ func (e *election) leaderChanging(leader keyspace.ReplicaID) {
 	}
 }
 
-// rankDelay gives each voter in reach a turn, those nearest to the range's home first. So a home puts a candidacy off by
-// a few turns at most. Among equals the order differs for each range, which spreads a dead node's leaderships.
+// rankDelay gives each voter in reach a turn, those nearest to the range's home first. So a home puts a candidacy off
+// by a few turns at most. Among equals the order differs for each range, which spreads a dead node's leaderships.
 func (e *election) rankDelay() time.Duration {
 	r := e.r
 	own := r.host.HomeRank(r.nodeOf(r.self))

@@ -77,8 +77,8 @@ func (l *leadership) beginTransfer(f *follower) {
 	}
 }
 
-// seekTransferee passes the leadership on if this node is ailing, to the healthier follower that is nearest to the range's
-// home. Among equals, the order differs from range to range.
+// seekTransferee passes the leadership on if this node is ailing, to the healthier follower that is nearest to the
+// range's home. Among equals, the order differs from range to range.
 func (l *leadership) seekTransferee() {
 	r, own := l.r, l.r.host.Health()
 	if !own.Ailing() || !own.Stalled && r.host.IsHandingOver() {

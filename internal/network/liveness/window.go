@@ -62,8 +62,8 @@ func (v *vitals) cpuShare() float64 {
 	return float64(c.CPUTime) / float64(c.at) / float64(max(v.newest().Cores, 1))
 }
 
-// isSaturated reports whether the node's processors have been full at any time in the window. Its answers still count as
-// late for a while after it has been relieved.
+// isSaturated reports whether the node's processors have been full at any time in the window. Its answers still count
+// as late for a while after it has been relieved.
 func (v *vitals) isSaturated() bool {
 	for number := v.next - v.count; number < v.next; number++ {
 		if v.readings[number%window].Occupied >= saturatedShare {

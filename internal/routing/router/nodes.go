@@ -130,8 +130,8 @@ func (r *Router) probe(w *work, n *node) {
 	}
 }
 
-// probeKey is empty for a node that is only silent, which then refuses the probe at once. A real read could wait for its
-// range's election, and the node would seem dead. One that is avoided must show that it would take a real command.
+// probeKey is empty for a node that is only silent, which then refuses the probe at once. A real read could wait for
+// its range's election, and the node would seem dead. One that is avoided must show that it would take a real command.
 func (n *node) probeKey() string {
 	if n.avoided {
 		return "\x00"

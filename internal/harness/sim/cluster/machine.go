@@ -44,7 +44,8 @@ type Machine struct {
 	LateFlush time.Duration
 	// Busy is the share of its cores that the process says it uses.
 	Busy float64
-	// Occupied is the share of those cores that anything uses. Cores, unless zero, is how many the process is left with.
+	// Occupied is the share of those cores that anything uses. Cores, unless zero, is how many the process is left
+	// with.
 	Occupied float64
 	Cores    int
 	// Strain, unless zero, is how long each task of the fetch and apply workers takes, which limits what the machine can serve.
