@@ -17,15 +17,16 @@ const auditPeriod = 100 * time.Millisecond
 // audit looks at every replica now and then, and at one after each event that
 // changes its standing. It holds what it sees against all that it has seen before.
 type audit struct {
-	c           *Cluster
-	descriptors map[numbered]*keyspace.Descriptor // by epoch
-	entryTerms  map[numbered]uint64               // by index, of committed entries
-	leaders     map[numbered]winner               // by term
-	newest      map[keyspace.RangeID]*keyspace.Descriptor
-	rules       map[int64]keyrules.Set // by version
-	byHand      map[numbered]bool      // by epoch; see NoteChangeByHand
-	due         map[*Machine]bool
-	forgiven    []*Machine // were down at Forgive, and may have replicas of the past that was lost
+	c              *Cluster
+	descriptors    map[numbered]*keyspace.Descriptor // by epoch
+	entryTerms     map[numbered]uint64               // by index, of committed entries
+	leaders        map[numbered]winner               // by term
+	newest         map[keyspace.RangeID]*keyspace.Descriptor
+	rules          map[int64]keyrules.Set // by version
+	unjudged       map[numbered]bool      // by epoch: the descriptors whose next change need not heed regions
+	regionsKnownAt map[*Machine]time.Duration
+	due            map[*Machine]bool
+	forgiven       []*Machine // were down at Forgive, and may have replicas of the past that was lost
 }
 
 // numbered is an epoch, an index or a term of one range. A reform begins a history of its own.
@@ -50,7 +51,7 @@ func (a *audit) start(c *Cluster) {
 		c: c, descriptors: map[numbered]*keyspace.Descriptor{},
 		entryTerms: map[numbered]uint64{}, leaders: map[numbered]winner{},
 		newest: map[keyspace.RangeID]*keyspace.Descriptor{}, due: map[*Machine]bool{}, rules: map[int64]keyrules.Set{},
-		byHand: map[numbered]bool{},
+		unjudged: map[numbered]bool{}, regionsKnownAt: map[*Machine]time.Duration{},
 	}
 	var round func()
 	round = func() {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -14,28 +15,45 @@ func (a *audit) noteRules(m *Machine) {
 	if m.Member() == nil {
 		return
 	}
-	if fleet := m.Member().Directory.Fleet(); fleet.RulesVersion != 0 {
+	fleet := m.Member().Directory.Fleet()
+	if fleet.RulesVersion != 0 {
 		a.rules[fleet.RulesVersion] = fleet.Rules
+	}
+	if _, knew := a.regionsKnownAt[m]; !knew && fleet.Regions() != nil {
+		a.regionsKnownAt[m] = a.c.Now()
 	}
 }
 
 // NoteChangeByHand tells the audit that a test, which heeds no region, proposes to change a descriptor's members.
 func (c *Cluster) NoteChangeByHand(d *keyspace.Descriptor) {
-	c.audit.byHand[numberIn(d, d.Epoch)] = true
+	c.audit.unjudged[numberIn(d, d.Epoch)] = true
 }
 
 // checkSurvival is told of each new descriptor. If its range's last one survived what the range had to, so must this.
 func (a *audit) checkSurvival(m *Machine, d *keyspace.Descriptor) {
+	if len(a.regionsKnownAt) == 0 || a.mayOverlookRegions(d) {
+		a.unjudged[numberIn(d, d.Epoch)] = true
+	}
 	before := a.newest[d.ID]
 	if before == nil || before.Epoch > d.Epoch || keyspace.GenerationOf(before.Epoch) != keyspace.GenerationOf(d.Epoch) {
 		return // larch recover keeps whatever replicas there are
 	}
-	if before.Epoch+1 < d.Epoch || a.byHand[numberIn(before, before.Epoch)] {
-		return // the step was not the cluster's own, or may not have been
+	if before.Epoch+1 < d.Epoch || a.unjudged[numberIn(before, before.Epoch)] {
+		return // the step was not the cluster's own, or was not meant to heed regions
 	}
 	if a.placesByRegion(m) && a.isSafe(before) && !a.isSafe(d) {
 		a.c.Failf("%v has %v, which the loss of one region or zone would stop; before that it was %v", m, d, before)
 	}
+}
+
+// mayOverlookRegions reports whether a member of d has yet to hear of the regions, or has only just. The next change may
+// then have been decided without them.
+func (a *audit) mayOverlookRegions(d *keyspace.Descriptor) bool {
+	const roundTime = time.Second
+	return slices.ContainsFunc(d.Members, func(member keyspace.Member) bool {
+		at, knows := a.regionsKnownAt[a.c.Machine(member.Node)]
+		return !knows || a.c.Now() < at+roundTime
+	})
 }
 
 // placesByRegion reports whether a machine knows every node's region, and there are enough to survive one.
