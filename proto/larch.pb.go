@@ -206,7 +206,7 @@ func (x Cart_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Cart_State.Descriptor instead.
 func (Cart_State) EnumDescriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{20, 0}
+	return file_larch_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type KeyRequest struct {
@@ -1202,6 +1202,306 @@ func (x *CartReserveRequest) GetLines() []*Line {
 	return nil
 }
 
+type CartSourceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cart  []byte                 `protobuf:"bytes,1,opt,name=cart,proto3" json:"cart,omitempty"`
+	// At least 1. A higher version replaces the cart's lines.
+	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	TtlMs   int64 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Together they may name 256 keys, and each of them once.
+	Lines         []*SourceLine `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartSourceRequest) Reset() {
+	*x = CartSourceRequest{}
+	mi := &file_larch_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartSourceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartSourceRequest) ProtoMessage() {}
+
+func (x *CartSourceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartSourceRequest.ProtoReflect.Descriptor instead.
+func (*CartSourceRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CartSourceRequest) GetCart() []byte {
+	if x != nil {
+		return x.Cart
+	}
+	return nil
+}
+
+func (x *CartSourceRequest) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CartSourceRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *CartSourceRequest) GetLines() []*SourceLine {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+// A SourceLine takes from its keys in order until it has its quantity.
+type SourceLine struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Quantity int64                  `protobuf:"varint,1,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// With fewer units than this, the call is refused with INSUFFICIENT. It may be zero. If absent, it is the quantity.
+	Min *int64 `protobuf:"varint,2,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	// The line takes no unit that would leave fewer than this available on a key.
+	Keep          int64    `protobuf:"varint,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	Keys          [][]byte `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceLine) Reset() {
+	*x = SourceLine{}
+	mi := &file_larch_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceLine) ProtoMessage() {}
+
+func (x *SourceLine) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceLine.ProtoReflect.Descriptor instead.
+func (*SourceLine) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SourceLine) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+func (x *SourceLine) GetMin() int64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return 0
+}
+
+func (x *SourceLine) GetKeep() int64 {
+	if x != nil {
+		return x.Keep
+	}
+	return 0
+}
+
+func (x *SourceLine) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type CartSourceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order: what the cart now holds.
+	Lines         []*Line `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartSourceResponse) Reset() {
+	*x = CartSourceResponse{}
+	mi := &file_larch_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartSourceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartSourceResponse) ProtoMessage() {}
+
+func (x *CartSourceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartSourceResponse.ProtoReflect.Descriptor instead.
+func (*CartSourceResponse) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CartSourceResponse) GetLines() []*Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type CartListResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Carts []*OpenCart            `protobuf:"bytes,1,rep,name=carts,proto3" json:"carts,omitempty"`
+	// The start from which to go on. Empty if the end was reached.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartListResponse) Reset() {
+	*x = CartListResponse{}
+	mi := &file_larch_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartListResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartListResponse) ProtoMessage() {}
+
+func (x *CartListResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartListResponse.ProtoReflect.Descriptor instead.
+func (*CartListResponse) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CartListResponse) GetCarts() []*OpenCart {
+	if x != nil {
+		return x.Carts
+	}
+	return nil
+}
+
+func (x *CartListResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type OpenCart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The version in force, or zero if none was granted.
+	Version       int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	MsLeft        int64 `protobuf:"varint,3,opt,name=ms_left,json=msLeft,proto3" json:"ms_left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenCart) Reset() {
+	*x = OpenCart{}
+	mi := &file_larch_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenCart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenCart) ProtoMessage() {}
+
+func (x *OpenCart) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenCart.ProtoReflect.Descriptor instead.
+func (*OpenCart) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *OpenCart) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *OpenCart) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *OpenCart) GetMsLeft() int64 {
+	if x != nil {
+		return x.MsLeft
+	}
+	return 0
+}
+
 type CartExtendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cart          []byte                 `protobuf:"bytes,1,opt,name=cart,proto3" json:"cart,omitempty"`
@@ -1212,7 +1512,7 @@ type CartExtendRequest struct {
 
 func (x *CartExtendRequest) Reset() {
 	*x = CartExtendRequest{}
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1524,7 @@ func (x *CartExtendRequest) String() string {
 func (*CartExtendRequest) ProtoMessage() {}
 
 func (x *CartExtendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1537,7 @@ func (x *CartExtendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartExtendRequest.ProtoReflect.Descriptor instead.
 func (*CartExtendRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{18}
+	return file_larch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CartExtendRequest) GetCart() []byte {
@@ -1265,7 +1565,7 @@ type CartSaleRequest struct {
 
 func (x *CartSaleRequest) Reset() {
 	*x = CartSaleRequest{}
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1577,7 @@ func (x *CartSaleRequest) String() string {
 func (*CartSaleRequest) ProtoMessage() {}
 
 func (x *CartSaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1590,7 @@ func (x *CartSaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartSaleRequest.ProtoReflect.Descriptor instead.
 func (*CartSaleRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{19}
+	return file_larch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CartSaleRequest) GetCart() []byte {
@@ -1330,7 +1630,7 @@ type Cart struct {
 
 func (x *Cart) Reset() {
 	*x = Cart{}
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1642,7 @@ func (x *Cart) String() string {
 func (*Cart) ProtoMessage() {}
 
 func (x *Cart) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1655,7 @@ func (x *Cart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cart.ProtoReflect.Descriptor instead.
 func (*Cart) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{20}
+	return file_larch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Cart) GetState() Cart_State {
@@ -1406,7 +1706,7 @@ type StockAddRequest struct {
 
 func (x *StockAddRequest) Reset() {
 	*x = StockAddRequest{}
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1718,7 @@ func (x *StockAddRequest) String() string {
 func (*StockAddRequest) ProtoMessage() {}
 
 func (x *StockAddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1731,7 @@ func (x *StockAddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAddRequest.ProtoReflect.Descriptor instead.
 func (*StockAddRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{21}
+	return file_larch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StockAddRequest) GetKey() []byte {
@@ -1471,7 +1771,7 @@ type StockAddResponse struct {
 
 func (x *StockAddResponse) Reset() {
 	*x = StockAddResponse{}
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1783,7 @@ func (x *StockAddResponse) String() string {
 func (*StockAddResponse) ProtoMessage() {}
 
 func (x *StockAddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1796,7 @@ func (x *StockAddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAddResponse.ProtoReflect.Descriptor instead.
 func (*StockAddResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{22}
+	return file_larch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StockAddResponse) GetOnHand() int64 {
@@ -1522,7 +1822,7 @@ type StockSetRequest struct {
 
 func (x *StockSetRequest) Reset() {
 	*x = StockSetRequest{}
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1834,7 @@ func (x *StockSetRequest) String() string {
 func (*StockSetRequest) ProtoMessage() {}
 
 func (x *StockSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1847,7 @@ func (x *StockSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockSetRequest.ProtoReflect.Descriptor instead.
 func (*StockSetRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{23}
+	return file_larch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StockSetRequest) GetKey() []byte {
@@ -1595,7 +1895,7 @@ type StockDeleteRequest struct {
 
 func (x *StockDeleteRequest) Reset() {
 	*x = StockDeleteRequest{}
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1907,7 @@ func (x *StockDeleteRequest) String() string {
 func (*StockDeleteRequest) ProtoMessage() {}
 
 func (x *StockDeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1920,7 @@ func (x *StockDeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockDeleteRequest.ProtoReflect.Descriptor instead.
 func (*StockDeleteRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{24}
+	return file_larch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StockDeleteRequest) GetKey() []byte {
@@ -1649,7 +1949,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1961,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1974,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{25}
+	return file_larch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReserveRequest) GetKey() []byte {
@@ -1715,7 +2015,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_larch_proto_msgTypes[26]
+	mi := &file_larch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +2027,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[26]
+	mi := &file_larch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +2040,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{26}
+	return file_larch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReserveResponse) GetAvailable() int64 {
@@ -1761,7 +2061,7 @@ type ExtendRequest struct {
 
 func (x *ExtendRequest) Reset() {
 	*x = ExtendRequest{}
-	mi := &file_larch_proto_msgTypes[27]
+	mi := &file_larch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +2073,7 @@ func (x *ExtendRequest) String() string {
 func (*ExtendRequest) ProtoMessage() {}
 
 func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[27]
+	mi := &file_larch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +2086,7 @@ func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRequest.ProtoReflect.Descriptor instead.
 func (*ExtendRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{27}
+	return file_larch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExtendRequest) GetKey() []byte {
@@ -1820,7 +2120,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_larch_proto_msgTypes[28]
+	mi := &file_larch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2132,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[28]
+	mi := &file_larch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2145,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{28}
+	return file_larch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HoldRequest) GetKey() []byte {
@@ -1875,7 +2175,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_larch_proto_msgTypes[29]
+	mi := &file_larch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2187,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[29]
+	mi := &file_larch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2200,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{29}
+	return file_larch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HoldsRequest) GetKey() []byte {
@@ -1935,7 +2235,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_larch_proto_msgTypes[30]
+	mi := &file_larch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2247,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[30]
+	mi := &file_larch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2260,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{30}
+	return file_larch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HoldsResponse) GetHolds() []*Hold {
@@ -1989,7 +2289,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_larch_proto_msgTypes[31]
+	mi := &file_larch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2301,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[31]
+	mi := &file_larch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2314,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{31}
+	return file_larch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Hold) GetHold() []byte {
@@ -2048,7 +2348,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_larch_proto_msgTypes[32]
+	mi := &file_larch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2360,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[32]
+	mi := &file_larch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2373,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{32}
+	return file_larch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -2099,7 +2399,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_larch_proto_msgTypes[33]
+	mi := &file_larch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2411,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[33]
+	mi := &file_larch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2424,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{33}
+	return file_larch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FoundResponse) GetFound() bool {
@@ -2149,7 +2449,7 @@ type SetRequest struct {
 
 func (x *SetRequest) Reset() {
 	*x = SetRequest{}
-	mi := &file_larch_proto_msgTypes[34]
+	mi := &file_larch_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2461,7 @@ func (x *SetRequest) String() string {
 func (*SetRequest) ProtoMessage() {}
 
 func (x *SetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[34]
+	mi := &file_larch_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2474,7 @@ func (x *SetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRequest.ProtoReflect.Descriptor instead.
 func (*SetRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{34}
+	return file_larch_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetRequest) GetKey() []byte {
@@ -2243,7 +2543,7 @@ type SetResponse struct {
 
 func (x *SetResponse) Reset() {
 	*x = SetResponse{}
-	mi := &file_larch_proto_msgTypes[35]
+	mi := &file_larch_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2555,7 @@ func (x *SetResponse) String() string {
 func (*SetResponse) ProtoMessage() {}
 
 func (x *SetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[35]
+	mi := &file_larch_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2568,7 @@ func (x *SetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetResponse.ProtoReflect.Descriptor instead.
 func (*SetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{35}
+	return file_larch_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetResponse) GetStored() bool {
@@ -2288,7 +2588,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_larch_proto_msgTypes[36]
+	mi := &file_larch_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2600,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[36]
+	mi := &file_larch_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2613,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{36}
+	return file_larch_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -2339,7 +2639,7 @@ type IncrementResponse struct {
 
 func (x *IncrementResponse) Reset() {
 	*x = IncrementResponse{}
-	mi := &file_larch_proto_msgTypes[37]
+	mi := &file_larch_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2651,7 @@ func (x *IncrementResponse) String() string {
 func (*IncrementResponse) ProtoMessage() {}
 
 func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[37]
+	mi := &file_larch_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2664,7 @@ func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementResponse.ProtoReflect.Descriptor instead.
 func (*IncrementResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{37}
+	return file_larch_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *IncrementResponse) GetValue() int64 {
@@ -2387,7 +2687,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_larch_proto_msgTypes[38]
+	mi := &file_larch_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2699,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[38]
+	mi := &file_larch_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2712,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{38}
+	return file_larch_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ScanRequest) GetStart() []byte {
@@ -2447,7 +2747,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_larch_proto_msgTypes[39]
+	mi := &file_larch_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2759,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[39]
+	mi := &file_larch_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2772,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{39}
+	return file_larch_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -2503,7 +2803,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_larch_proto_msgTypes[40]
+	mi := &file_larch_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2815,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[40]
+	mi := &file_larch_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2828,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{40}
+	return file_larch_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2589,7 +2889,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_larch_proto_msgTypes[41]
+	mi := &file_larch_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2901,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[41]
+	mi := &file_larch_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2914,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{41}
+	return file_larch_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CutRequest) GetStart() []byte {
@@ -2645,7 +2945,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_larch_proto_msgTypes[42]
+	mi := &file_larch_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2957,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[42]
+	mi := &file_larch_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2970,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{42}
+	return file_larch_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CutResponse) GetCursor() string {
@@ -2705,7 +3005,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_larch_proto_msgTypes[43]
+	mi := &file_larch_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +3017,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[43]
+	mi := &file_larch_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +3030,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{43}
+	return file_larch_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Settlement) GetKey() []byte {
@@ -2766,7 +3066,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_larch_proto_msgTypes[44]
+	mi := &file_larch_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +3078,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[44]
+	mi := &file_larch_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +3091,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{44}
+	return file_larch_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TopologyRequest) GetSince() uint64 {
@@ -2830,7 +3130,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_larch_proto_msgTypes[45]
+	mi := &file_larch_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3142,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[45]
+	mi := &file_larch_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3155,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{45}
+	return file_larch_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TopologyResponse) GetNodes() []*Node {
@@ -2930,7 +3230,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_larch_proto_msgTypes[46]
+	mi := &file_larch_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3242,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[46]
+	mi := &file_larch_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3255,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{46}
+	return file_larch_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Node) GetId() uint32 {
@@ -3009,7 +3309,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_larch_proto_msgTypes[47]
+	mi := &file_larch_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3321,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[47]
+	mi := &file_larch_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3334,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{47}
+	return file_larch_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Range) GetId() uint64 {
@@ -3161,7 +3461,28 @@ const file_larch_proto_rawDesc = "" +
 	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12$\n" +
-	"\x05lines\x18\x04 \x03(\v2\x0e.larch.v1.LineR\x05lines\">\n" +
+	"\x05lines\x18\x04 \x03(\v2\x0e.larch.v1.LineR\x05lines\"\x84\x01\n" +
+	"\x11CartSourceRequest\x12\x12\n" +
+	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x15\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12*\n" +
+	"\x05lines\x18\x04 \x03(\v2\x14.larch.v1.SourceLineR\x05lines\"o\n" +
+	"\n" +
+	"SourceLine\x12\x1a\n" +
+	"\bquantity\x18\x01 \x01(\x03R\bquantity\x12\x15\n" +
+	"\x03min\x18\x02 \x01(\x03H\x00R\x03min\x88\x01\x01\x12\x12\n" +
+	"\x04keep\x18\x03 \x01(\x03R\x04keep\x12\x12\n" +
+	"\x04keys\x18\x04 \x03(\fR\x04keysB\x06\n" +
+	"\x04_min\":\n" +
+	"\x12CartSourceResponse\x12$\n" +
+	"\x05lines\x18\x01 \x03(\v2\x0e.larch.v1.LineR\x05lines\"P\n" +
+	"\x10CartListResponse\x12(\n" +
+	"\x05carts\x18\x01 \x03(\v2\x12.larch.v1.OpenCartR\x05carts\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"Q\n" +
+	"\bOpenCart\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x17\n" +
+	"\ams_left\x18\x03 \x01(\x03R\x06msLeft\">\n" +
 	"\x11CartExtendRequest\x12\x12\n" +
 	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x03R\x05ttlMs\"e\n" +
@@ -3297,7 +3618,7 @@ const file_larch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters2\xc7\r\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters2\xcf\x0e\n" +
 	"\x05Larch\x121\n" +
 	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12E\n" +
 	"\fStockGetMany\x12\x15.larch.v1.KeysRequest\x1a\x1e.larch.v1.StockGetManyResponse\x12J\n" +
@@ -3314,14 +3635,17 @@ const file_larch_proto_rawDesc = "" +
 	"\fStockHistory\x12\x1d.larch.v1.StockHistoryRequest\x1a\x1e.larch.v1.StockHistoryResponse\x12D\n" +
 	"\tFeedStart\x12\x1a.larch.v1.FeedStartRequest\x1a\x1b.larch.v1.FeedStartResponse\x12A\n" +
 	"\bFeedRead\x12\x19.larch.v1.FeedReadRequest\x1a\x1a.larch.v1.FeedReadResponse\x12;\n" +
-	"\vCartReserve\x12\x1c.larch.v1.CartReserveRequest\x1a\x0e.larch.v1.Done\x129\n" +
+	"\vCartReserve\x12\x1c.larch.v1.CartReserveRequest\x1a\x0e.larch.v1.Done\x12G\n" +
+	"\n" +
+	"CartSource\x12\x1b.larch.v1.CartSourceRequest\x1a\x1c.larch.v1.CartSourceResponse\x129\n" +
 	"\n" +
 	"CartExtend\x12\x1b.larch.v1.CartExtendRequest\x1a\x0e.larch.v1.Done\x127\n" +
 	"\n" +
 	"CartCommit\x12\x19.larch.v1.CartSaleRequest\x1a\x0e.larch.v1.Done\x125\n" +
 	"\bCartSell\x12\x19.larch.v1.CartSaleRequest\x1a\x0e.larch.v1.Done\x124\n" +
 	"\vCartRelease\x12\x15.larch.v1.CartRequest\x1a\x0e.larch.v1.Done\x120\n" +
-	"\aCartGet\x12\x15.larch.v1.CartRequest\x1a\x0e.larch.v1.Cart\x122\n" +
+	"\aCartGet\x12\x15.larch.v1.CartRequest\x1a\x0e.larch.v1.Cart\x12=\n" +
+	"\bCartList\x12\x15.larch.v1.ScanRequest\x1a\x1a.larch.v1.CartListResponse\x122\n" +
 	"\x03Get\x12\x14.larch.v1.KeyRequest\x1a\x15.larch.v1.GetResponse\x127\n" +
 	"\x06Exists\x12\x14.larch.v1.KeyRequest\x1a\x17.larch.v1.FoundResponse\x122\n" +
 	"\x03Set\x12\x14.larch.v1.SetRequest\x1a\x15.larch.v1.SetResponse\x127\n" +
@@ -3344,7 +3668,7 @@ func file_larch_proto_rawDescGZIP() []byte {
 }
 
 var file_larch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_larch_proto_goTypes = []any{
 	(StockStatusResponse_Status)(0), // 0: larch.v1.StockStatusResponse.Status
 	(Event_Kind)(0),                 // 1: larch.v1.Event.Kind
@@ -3367,36 +3691,41 @@ var file_larch_proto_goTypes = []any{
 	(*StockAdjustRequest)(nil),      // 18: larch.v1.StockAdjustRequest
 	(*CartRequest)(nil),             // 19: larch.v1.CartRequest
 	(*CartReserveRequest)(nil),      // 20: larch.v1.CartReserveRequest
-	(*CartExtendRequest)(nil),       // 21: larch.v1.CartExtendRequest
-	(*CartSaleRequest)(nil),         // 22: larch.v1.CartSaleRequest
-	(*Cart)(nil),                    // 23: larch.v1.Cart
-	(*StockAddRequest)(nil),         // 24: larch.v1.StockAddRequest
-	(*StockAddResponse)(nil),        // 25: larch.v1.StockAddResponse
-	(*StockSetRequest)(nil),         // 26: larch.v1.StockSetRequest
-	(*StockDeleteRequest)(nil),      // 27: larch.v1.StockDeleteRequest
-	(*ReserveRequest)(nil),          // 28: larch.v1.ReserveRequest
-	(*ReserveResponse)(nil),         // 29: larch.v1.ReserveResponse
-	(*ExtendRequest)(nil),           // 30: larch.v1.ExtendRequest
-	(*HoldRequest)(nil),             // 31: larch.v1.HoldRequest
-	(*HoldsRequest)(nil),            // 32: larch.v1.HoldsRequest
-	(*HoldsResponse)(nil),           // 33: larch.v1.HoldsResponse
-	(*Hold)(nil),                    // 34: larch.v1.Hold
-	(*GetResponse)(nil),             // 35: larch.v1.GetResponse
-	(*FoundResponse)(nil),           // 36: larch.v1.FoundResponse
-	(*SetRequest)(nil),              // 37: larch.v1.SetRequest
-	(*SetResponse)(nil),             // 38: larch.v1.SetResponse
-	(*IncrementRequest)(nil),        // 39: larch.v1.IncrementRequest
-	(*IncrementResponse)(nil),       // 40: larch.v1.IncrementResponse
-	(*ScanRequest)(nil),             // 41: larch.v1.ScanRequest
-	(*ScanResponse)(nil),            // 42: larch.v1.ScanResponse
-	(*Row)(nil),                     // 43: larch.v1.Row
-	(*CutRequest)(nil),              // 44: larch.v1.CutRequest
-	(*CutResponse)(nil),             // 45: larch.v1.CutResponse
-	(*Settlement)(nil),              // 46: larch.v1.Settlement
-	(*TopologyRequest)(nil),         // 47: larch.v1.TopologyRequest
-	(*TopologyResponse)(nil),        // 48: larch.v1.TopologyResponse
-	(*Node)(nil),                    // 49: larch.v1.Node
-	(*Range)(nil),                   // 50: larch.v1.Range
+	(*CartSourceRequest)(nil),       // 21: larch.v1.CartSourceRequest
+	(*SourceLine)(nil),              // 22: larch.v1.SourceLine
+	(*CartSourceResponse)(nil),      // 23: larch.v1.CartSourceResponse
+	(*CartListResponse)(nil),        // 24: larch.v1.CartListResponse
+	(*OpenCart)(nil),                // 25: larch.v1.OpenCart
+	(*CartExtendRequest)(nil),       // 26: larch.v1.CartExtendRequest
+	(*CartSaleRequest)(nil),         // 27: larch.v1.CartSaleRequest
+	(*Cart)(nil),                    // 28: larch.v1.Cart
+	(*StockAddRequest)(nil),         // 29: larch.v1.StockAddRequest
+	(*StockAddResponse)(nil),        // 30: larch.v1.StockAddResponse
+	(*StockSetRequest)(nil),         // 31: larch.v1.StockSetRequest
+	(*StockDeleteRequest)(nil),      // 32: larch.v1.StockDeleteRequest
+	(*ReserveRequest)(nil),          // 33: larch.v1.ReserveRequest
+	(*ReserveResponse)(nil),         // 34: larch.v1.ReserveResponse
+	(*ExtendRequest)(nil),           // 35: larch.v1.ExtendRequest
+	(*HoldRequest)(nil),             // 36: larch.v1.HoldRequest
+	(*HoldsRequest)(nil),            // 37: larch.v1.HoldsRequest
+	(*HoldsResponse)(nil),           // 38: larch.v1.HoldsResponse
+	(*Hold)(nil),                    // 39: larch.v1.Hold
+	(*GetResponse)(nil),             // 40: larch.v1.GetResponse
+	(*FoundResponse)(nil),           // 41: larch.v1.FoundResponse
+	(*SetRequest)(nil),              // 42: larch.v1.SetRequest
+	(*SetResponse)(nil),             // 43: larch.v1.SetResponse
+	(*IncrementRequest)(nil),        // 44: larch.v1.IncrementRequest
+	(*IncrementResponse)(nil),       // 45: larch.v1.IncrementResponse
+	(*ScanRequest)(nil),             // 46: larch.v1.ScanRequest
+	(*ScanResponse)(nil),            // 47: larch.v1.ScanResponse
+	(*Row)(nil),                     // 48: larch.v1.Row
+	(*CutRequest)(nil),              // 49: larch.v1.CutRequest
+	(*CutResponse)(nil),             // 50: larch.v1.CutResponse
+	(*Settlement)(nil),              // 51: larch.v1.Settlement
+	(*TopologyRequest)(nil),         // 52: larch.v1.TopologyRequest
+	(*TopologyResponse)(nil),        // 53: larch.v1.TopologyResponse
+	(*Node)(nil),                    // 54: larch.v1.Node
+	(*Range)(nil),                   // 55: larch.v1.Range
 }
 var file_larch_proto_depIdxs = []int32{
 	5,  // 0: larch.v1.StockGetManyResponse.stocks:type_name -> larch.v1.Stock
@@ -3406,78 +3735,85 @@ var file_larch_proto_depIdxs = []int32{
 	10, // 4: larch.v1.FeedReadResponse.events:type_name -> larch.v1.Event
 	17, // 5: larch.v1.StockAdjustRequest.lines:type_name -> larch.v1.Line
 	17, // 6: larch.v1.CartReserveRequest.lines:type_name -> larch.v1.Line
-	17, // 7: larch.v1.CartSaleRequest.lines:type_name -> larch.v1.Line
-	2,  // 8: larch.v1.Cart.state:type_name -> larch.v1.Cart.State
-	17, // 9: larch.v1.Cart.lines:type_name -> larch.v1.Line
-	34, // 10: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
-	43, // 11: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
-	5,  // 12: larch.v1.Row.stock:type_name -> larch.v1.Stock
-	46, // 13: larch.v1.CutResponse.settlements:type_name -> larch.v1.Settlement
-	49, // 14: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
-	50, // 15: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
-	3,  // 16: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
-	6,  // 17: larch.v1.Larch.StockGetMany:input_type -> larch.v1.KeysRequest
-	8,  // 18: larch.v1.Larch.StockStatus:input_type -> larch.v1.StockStatusRequest
-	18, // 19: larch.v1.Larch.StockAdjust:input_type -> larch.v1.StockAdjustRequest
-	24, // 20: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
-	26, // 21: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
-	27, // 22: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
-	28, // 23: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
-	30, // 24: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
-	31, // 25: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
-	31, // 26: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
-	32, // 27: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
-	11, // 28: larch.v1.Larch.StockHistory:input_type -> larch.v1.StockHistoryRequest
-	13, // 29: larch.v1.Larch.FeedStart:input_type -> larch.v1.FeedStartRequest
-	15, // 30: larch.v1.Larch.FeedRead:input_type -> larch.v1.FeedReadRequest
-	20, // 31: larch.v1.Larch.CartReserve:input_type -> larch.v1.CartReserveRequest
-	21, // 32: larch.v1.Larch.CartExtend:input_type -> larch.v1.CartExtendRequest
-	22, // 33: larch.v1.Larch.CartCommit:input_type -> larch.v1.CartSaleRequest
-	22, // 34: larch.v1.Larch.CartSell:input_type -> larch.v1.CartSaleRequest
-	19, // 35: larch.v1.Larch.CartRelease:input_type -> larch.v1.CartRequest
-	19, // 36: larch.v1.Larch.CartGet:input_type -> larch.v1.CartRequest
-	3,  // 37: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
-	3,  // 38: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
-	37, // 39: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
-	3,  // 40: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
-	39, // 41: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
-	41, // 42: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
-	47, // 43: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
-	44, // 44: larch.v1.Larch.Cut:input_type -> larch.v1.CutRequest
-	5,  // 45: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
-	7,  // 46: larch.v1.Larch.StockGetMany:output_type -> larch.v1.StockGetManyResponse
-	9,  // 47: larch.v1.Larch.StockStatus:output_type -> larch.v1.StockStatusResponse
-	4,  // 48: larch.v1.Larch.StockAdjust:output_type -> larch.v1.Done
-	25, // 49: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
-	4,  // 50: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
-	4,  // 51: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
-	29, // 52: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
-	4,  // 53: larch.v1.Larch.Extend:output_type -> larch.v1.Done
-	4,  // 54: larch.v1.Larch.Commit:output_type -> larch.v1.Done
-	4,  // 55: larch.v1.Larch.Release:output_type -> larch.v1.Done
-	33, // 56: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
-	12, // 57: larch.v1.Larch.StockHistory:output_type -> larch.v1.StockHistoryResponse
-	14, // 58: larch.v1.Larch.FeedStart:output_type -> larch.v1.FeedStartResponse
-	16, // 59: larch.v1.Larch.FeedRead:output_type -> larch.v1.FeedReadResponse
-	4,  // 60: larch.v1.Larch.CartReserve:output_type -> larch.v1.Done
-	4,  // 61: larch.v1.Larch.CartExtend:output_type -> larch.v1.Done
-	4,  // 62: larch.v1.Larch.CartCommit:output_type -> larch.v1.Done
-	4,  // 63: larch.v1.Larch.CartSell:output_type -> larch.v1.Done
-	4,  // 64: larch.v1.Larch.CartRelease:output_type -> larch.v1.Done
-	23, // 65: larch.v1.Larch.CartGet:output_type -> larch.v1.Cart
-	35, // 66: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
-	36, // 67: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
-	38, // 68: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
-	36, // 69: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
-	40, // 70: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
-	42, // 71: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
-	48, // 72: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
-	45, // 73: larch.v1.Larch.Cut:output_type -> larch.v1.CutResponse
-	45, // [45:74] is the sub-list for method output_type
-	16, // [16:45] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	22, // 7: larch.v1.CartSourceRequest.lines:type_name -> larch.v1.SourceLine
+	17, // 8: larch.v1.CartSourceResponse.lines:type_name -> larch.v1.Line
+	25, // 9: larch.v1.CartListResponse.carts:type_name -> larch.v1.OpenCart
+	17, // 10: larch.v1.CartSaleRequest.lines:type_name -> larch.v1.Line
+	2,  // 11: larch.v1.Cart.state:type_name -> larch.v1.Cart.State
+	17, // 12: larch.v1.Cart.lines:type_name -> larch.v1.Line
+	39, // 13: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
+	48, // 14: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
+	5,  // 15: larch.v1.Row.stock:type_name -> larch.v1.Stock
+	51, // 16: larch.v1.CutResponse.settlements:type_name -> larch.v1.Settlement
+	54, // 17: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
+	55, // 18: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
+	3,  // 19: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
+	6,  // 20: larch.v1.Larch.StockGetMany:input_type -> larch.v1.KeysRequest
+	8,  // 21: larch.v1.Larch.StockStatus:input_type -> larch.v1.StockStatusRequest
+	18, // 22: larch.v1.Larch.StockAdjust:input_type -> larch.v1.StockAdjustRequest
+	29, // 23: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
+	31, // 24: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
+	32, // 25: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
+	33, // 26: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
+	35, // 27: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
+	36, // 28: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
+	36, // 29: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
+	37, // 30: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
+	11, // 31: larch.v1.Larch.StockHistory:input_type -> larch.v1.StockHistoryRequest
+	13, // 32: larch.v1.Larch.FeedStart:input_type -> larch.v1.FeedStartRequest
+	15, // 33: larch.v1.Larch.FeedRead:input_type -> larch.v1.FeedReadRequest
+	20, // 34: larch.v1.Larch.CartReserve:input_type -> larch.v1.CartReserveRequest
+	21, // 35: larch.v1.Larch.CartSource:input_type -> larch.v1.CartSourceRequest
+	26, // 36: larch.v1.Larch.CartExtend:input_type -> larch.v1.CartExtendRequest
+	27, // 37: larch.v1.Larch.CartCommit:input_type -> larch.v1.CartSaleRequest
+	27, // 38: larch.v1.Larch.CartSell:input_type -> larch.v1.CartSaleRequest
+	19, // 39: larch.v1.Larch.CartRelease:input_type -> larch.v1.CartRequest
+	19, // 40: larch.v1.Larch.CartGet:input_type -> larch.v1.CartRequest
+	46, // 41: larch.v1.Larch.CartList:input_type -> larch.v1.ScanRequest
+	3,  // 42: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
+	3,  // 43: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
+	42, // 44: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
+	3,  // 45: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
+	44, // 46: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
+	46, // 47: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
+	52, // 48: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
+	49, // 49: larch.v1.Larch.Cut:input_type -> larch.v1.CutRequest
+	5,  // 50: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
+	7,  // 51: larch.v1.Larch.StockGetMany:output_type -> larch.v1.StockGetManyResponse
+	9,  // 52: larch.v1.Larch.StockStatus:output_type -> larch.v1.StockStatusResponse
+	4,  // 53: larch.v1.Larch.StockAdjust:output_type -> larch.v1.Done
+	30, // 54: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
+	4,  // 55: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
+	4,  // 56: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
+	34, // 57: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
+	4,  // 58: larch.v1.Larch.Extend:output_type -> larch.v1.Done
+	4,  // 59: larch.v1.Larch.Commit:output_type -> larch.v1.Done
+	4,  // 60: larch.v1.Larch.Release:output_type -> larch.v1.Done
+	38, // 61: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
+	12, // 62: larch.v1.Larch.StockHistory:output_type -> larch.v1.StockHistoryResponse
+	14, // 63: larch.v1.Larch.FeedStart:output_type -> larch.v1.FeedStartResponse
+	16, // 64: larch.v1.Larch.FeedRead:output_type -> larch.v1.FeedReadResponse
+	4,  // 65: larch.v1.Larch.CartReserve:output_type -> larch.v1.Done
+	23, // 66: larch.v1.Larch.CartSource:output_type -> larch.v1.CartSourceResponse
+	4,  // 67: larch.v1.Larch.CartExtend:output_type -> larch.v1.Done
+	4,  // 68: larch.v1.Larch.CartCommit:output_type -> larch.v1.Done
+	4,  // 69: larch.v1.Larch.CartSell:output_type -> larch.v1.Done
+	4,  // 70: larch.v1.Larch.CartRelease:output_type -> larch.v1.Done
+	28, // 71: larch.v1.Larch.CartGet:output_type -> larch.v1.Cart
+	24, // 72: larch.v1.Larch.CartList:output_type -> larch.v1.CartListResponse
+	40, // 73: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
+	41, // 74: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
+	43, // 75: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
+	41, // 76: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
+	45, // 77: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
+	47, // 78: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
+	53, // 79: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
+	50, // 80: larch.v1.Larch.Cut:output_type -> larch.v1.CutResponse
+	50, // [50:81] is the sub-list for method output_type
+	19, // [19:50] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_larch_proto_init() }
@@ -3485,12 +3821,13 @@ func file_larch_proto_init() {
 	if File_larch_proto != nil {
 		return
 	}
-	file_larch_proto_msgTypes[23].OneofWrappers = []any{}
-	file_larch_proto_msgTypes[34].OneofWrappers = []any{
+	file_larch_proto_msgTypes[19].OneofWrappers = []any{}
+	file_larch_proto_msgTypes[28].OneofWrappers = []any{}
+	file_larch_proto_msgTypes[39].OneofWrappers = []any{
 		(*SetRequest_IfExists)(nil),
 		(*SetRequest_IfEqual)(nil),
 	}
-	file_larch_proto_msgTypes[40].OneofWrappers = []any{
+	file_larch_proto_msgTypes[45].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_Stock)(nil),
 	}
@@ -3500,7 +3837,7 @@ func file_larch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_larch_proto_rawDesc), len(file_larch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

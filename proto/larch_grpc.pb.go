@@ -35,11 +35,13 @@ const (
 	Larch_FeedStart_FullMethodName    = "/larch.v1.Larch/FeedStart"
 	Larch_FeedRead_FullMethodName     = "/larch.v1.Larch/FeedRead"
 	Larch_CartReserve_FullMethodName  = "/larch.v1.Larch/CartReserve"
+	Larch_CartSource_FullMethodName   = "/larch.v1.Larch/CartSource"
 	Larch_CartExtend_FullMethodName   = "/larch.v1.Larch/CartExtend"
 	Larch_CartCommit_FullMethodName   = "/larch.v1.Larch/CartCommit"
 	Larch_CartSell_FullMethodName     = "/larch.v1.Larch/CartSell"
 	Larch_CartRelease_FullMethodName  = "/larch.v1.Larch/CartRelease"
 	Larch_CartGet_FullMethodName      = "/larch.v1.Larch/CartGet"
+	Larch_CartList_FullMethodName     = "/larch.v1.Larch/CartList"
 	Larch_Get_FullMethodName          = "/larch.v1.Larch/Get"
 	Larch_Exists_FullMethodName       = "/larch.v1.Larch/Exists"
 	Larch_Set_FullMethodName          = "/larch.v1.Larch/Set"
@@ -105,6 +107,8 @@ type LarchClient interface {
 	FeedRead(ctx context.Context, in *FeedReadRequest, opts ...grpc.CallOption) (*FeedReadResponse, error)
 	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
 	CartReserve(ctx context.Context, in *CartReserveRequest, opts ...grpc.CallOption) (*Done, error)
+	// CartSource is a CartReserve in which Larch chooses the keys. A repeat gets the first allocation.
+	CartSource(ctx context.Context, in *CartSourceRequest, opts ...grpc.CallOption) (*CartSourceResponse, error)
 	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
 	CartExtend(ctx context.Context, in *CartExtendRequest, opts ...grpc.CallOption) (*Done, error)
 	// CartCommit ends the version that is in force. It sells all of it, or the lines given and releases the rest.
@@ -115,6 +119,8 @@ type LarchClient interface {
 	CartRelease(ctx context.Context, in *CartRequest, opts ...grpc.CallOption) (*Done, error)
 	// CartGet reads a cart.
 	CartGet(ctx context.Context, in *CartRequest, opts ...grpc.CallOption) (*Cart, error)
+	// CartList lists the open carts in order of name, across ranges. It is not one atomic read.
+	CartList(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*CartListResponse, error)
 	// Get reads a plain value.
 	Get(ctx context.Context, in *KeyRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Exists reports whether a key holds anything.
@@ -301,6 +307,16 @@ func (c *larchClient) CartReserve(ctx context.Context, in *CartReserveRequest, o
 	return out, nil
 }
 
+func (c *larchClient) CartSource(ctx context.Context, in *CartSourceRequest, opts ...grpc.CallOption) (*CartSourceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CartSourceResponse)
+	err := c.cc.Invoke(ctx, Larch_CartSource_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *larchClient) CartExtend(ctx context.Context, in *CartExtendRequest, opts ...grpc.CallOption) (*Done, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Done)
@@ -345,6 +361,16 @@ func (c *larchClient) CartGet(ctx context.Context, in *CartRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Cart)
 	err := c.cc.Invoke(ctx, Larch_CartGet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) CartList(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*CartListResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CartListResponse)
+	err := c.cc.Invoke(ctx, Larch_CartList_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -486,6 +512,8 @@ type LarchServer interface {
 	FeedRead(context.Context, *FeedReadRequest) (*FeedReadResponse, error)
 	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
 	CartReserve(context.Context, *CartReserveRequest) (*Done, error)
+	// CartSource is a CartReserve in which Larch chooses the keys. A repeat gets the first allocation.
+	CartSource(context.Context, *CartSourceRequest) (*CartSourceResponse, error)
 	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
 	CartExtend(context.Context, *CartExtendRequest) (*Done, error)
 	// CartCommit ends the version that is in force. It sells all of it, or the lines given and releases the rest.
@@ -496,6 +524,8 @@ type LarchServer interface {
 	CartRelease(context.Context, *CartRequest) (*Done, error)
 	// CartGet reads a cart.
 	CartGet(context.Context, *CartRequest) (*Cart, error)
+	// CartList lists the open carts in order of name, across ranges. It is not one atomic read.
+	CartList(context.Context, *ScanRequest) (*CartListResponse, error)
 	// Get reads a plain value.
 	Get(context.Context, *KeyRequest) (*GetResponse, error)
 	// Exists reports whether a key holds anything.
@@ -570,6 +600,9 @@ func (UnimplementedLarchServer) FeedRead(context.Context, *FeedReadRequest) (*Fe
 func (UnimplementedLarchServer) CartReserve(context.Context, *CartReserveRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method CartReserve not implemented")
 }
+func (UnimplementedLarchServer) CartSource(context.Context, *CartSourceRequest) (*CartSourceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartSource not implemented")
+}
 func (UnimplementedLarchServer) CartExtend(context.Context, *CartExtendRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method CartExtend not implemented")
 }
@@ -584,6 +617,9 @@ func (UnimplementedLarchServer) CartRelease(context.Context, *CartRequest) (*Don
 }
 func (UnimplementedLarchServer) CartGet(context.Context, *CartRequest) (*Cart, error) {
 	return nil, status.Error(codes.Unimplemented, "method CartGet not implemented")
+}
+func (UnimplementedLarchServer) CartList(context.Context, *ScanRequest) (*CartListResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartList not implemented")
 }
 func (UnimplementedLarchServer) Get(context.Context, *KeyRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
@@ -918,6 +954,24 @@ func _Larch_CartReserve_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Larch_CartSource_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartSourceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartSource(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartSource_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartSource(ctx, req.(*CartSourceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Larch_CartExtend_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CartExtendRequest)
 	if err := dec(in); err != nil {
@@ -1004,6 +1058,24 @@ func _Larch_CartGet_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LarchServer).CartGet(ctx, req.(*CartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_CartList_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartList(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartList_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartList(ctx, req.(*ScanRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1224,6 +1296,10 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Larch_CartReserve_Handler,
 		},
 		{
+			MethodName: "CartSource",
+			Handler:    _Larch_CartSource_Handler,
+		},
+		{
 			MethodName: "CartExtend",
 			Handler:    _Larch_CartExtend_Handler,
 		},
@@ -1242,6 +1318,10 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CartGet",
 			Handler:    _Larch_CartGet_Handler,
+		},
+		{
+			MethodName: "CartList",
+			Handler:    _Larch_CartList_Handler,
 		},
 		{
 			MethodName: "Get",

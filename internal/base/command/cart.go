@@ -44,6 +44,10 @@ const (
 	CartSource Op = 71
 )
 
+// CartScan lists the open carts whose names are from the key up to End, and is paged like a Scan. Each of its Items has
+// a cart's name, the version in force in N, and the milliseconds left in M.
+const CartScan Op = 97
+
 // Cart reports whether the op is a caller's command on a cart or an adjustment.
 func (o Op) Cart() bool { return o == CartGet || o >= CartReserve && o <= CartSource }
 

@@ -122,7 +122,7 @@ func (o Op) Grows() bool {
 // Alone reports whether the op needs more than its key's row, and so has a request to itself.
 func (o Op) Alone() bool {
 	switch o {
-	case Scan, Holds, StockStatus, StockLoad, LoadCheck, StockHistory, FeedSweep, ScanAt:
+	case Scan, CartScan, Holds, StockStatus, StockLoad, LoadCheck, StockHistory, FeedSweep, ScanAt:
 		return true
 	}
 	return o.System() || o.Cart() || o.Internal()
@@ -235,7 +235,7 @@ func (c *Command) validateArguments(key string) error {
 	}
 	switch c.Op {
 	case Get, Exists, StockGet, StockStatus, Lookup, Del, Incr, StockAdd, StockDel, Commit, Release, Publish:
-	case Scan, Holds:
+	case Scan, CartScan, Holds:
 		if c.N < 1 {
 			return errors.New("the limit must be at least 1")
 		}

@@ -39,6 +39,8 @@ func (res *Result) Explain(c *Command) string {
 		return "this is a line of a cart, which only the commands on that cart can end or extend"
 	case c.Op == StockAdjust:
 		return cmp.Or(adjustmentAdvice[res.Code], res.Code.Advice()) + nameLines(res.refusedLines(c))
+	case c.Op == CartSource:
+		return cmp.Or(cartAdvice[res.Code], res.Code.Advice()) + nameSourceKey(c, res.refusedLines(c))
 	case c.Op.Cart():
 		return cmp.Or(cartAdvice[res.Code], res.Code.Advice()) + nameLines(res.refusedLines(c))
 	}

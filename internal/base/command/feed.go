@@ -42,10 +42,10 @@ func (o Op) ReadsState() bool { return o == ScanAt || o == CartsUnderWay }
 func (o Op) ReadsHistory() bool { return o == StockHistory || o.Sweeps() }
 
 // Spans reports whether the op reads from its key up to End, and so may need many ranges.
-func (o Op) Spans() bool { return o == Scan || o.Sweeps() }
+func (o Op) Spans() bool { return o == Scan || o == CartScan || o.Sweeps() }
 
 // Lists reports whether the op is answered in pages of Items, which a router.Listing joins.
-func (o Op) Lists() bool { return o == Scan || o == Holds || o.ReadsHistory() }
+func (o Op) Lists() bool { return o == Scan || o == CartScan || o == Holds || o.ReadsHistory() }
 
 // Sweep is one pass over a span of keys, for the changes after the logical time From and up to To. It gives them in
 // order of key and then of time. The next sweep begins where this one ends, and so each change is given once:

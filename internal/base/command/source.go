@@ -3,10 +3,14 @@ package command
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/wire"
 )
+
+// ErrTooManySources refuses a CartSource that names more than MaxCartLines keys.
+var ErrTooManySources = fmt.Errorf("a cart may be sourced from at most %d keys in all", MaxCartLines)
 
 // SourceLine is a line of a CartSource. It takes from its Keys in order until it has Quantity.
 type SourceLine struct {
@@ -91,7 +95,7 @@ func (c *Command) validateSourceLines() error {
 		case len(l.Keys) == 0:
 			return fmt.Errorf("line %d needs at least one key to take from", n)
 		case len(lineOf)+len(l.Keys) > MaxCartLines:
-			return fmt.Errorf("a cart may be sourced from at most %d keys in all", MaxCartLines)
+			return ErrTooManySources
 		}
 		for _, key := range l.Keys {
 			if key == "" || len(key) > MaxKeyBytes {
@@ -127,4 +131,14 @@ func (res *Result) refusedSourceLines(c *Command) (shortages []Shortage) {
 		}
 	}
 	return shortages
+}
+
+// nameSourceKey returns a text such as " (key 3 of line 2)" for the first key that refused a CartSource, if any did.
+func nameSourceKey(c *Command, refused []Shortage) string {
+	for index, l := range SourceLines(c.Value) {
+		if len(refused) > 0 && refused[0].Line == index+1 {
+			return fmt.Sprintf(" (key %d of line %d)", slices.Index(l.Keys, refused[0].Key)+1, index+1)
+		}
+	}
+	return ""
 }

@@ -38,6 +38,14 @@ func (a *applier) answer(j job) error {
 		if page != nil || err != nil {
 			return err
 		}
+	case call.Commands[0].Op == command.CartScan:
+		page, err := a.machine.OpenCartsPage(call, j.began)
+		if page != nil {
+			g.readAside(read, page.Read)
+		}
+		if page != nil || err != nil {
+			return err
+		}
 	default:
 		if err := a.machine.Read(call, j.began); err != nil {
 			return err

@@ -53,7 +53,8 @@ func (h *Host) kindOfSnapshot(d *keyspace.Descriptor, to keyspace.Member) chores
 // isChore reports whether a call is part of an import, or is a long page of a scan or an export.
 func isChore(c *command.Call) bool {
 	first := &c.Commands[0]
-	return first.Op.HasRows() || (first.Op == command.Scan || first.Op == command.ScanAt) && first.N > longPageItems
+	scans := first.Op == command.Scan || first.Op == command.ScanAt || first.Op == command.CartScan
+	return first.Op.HasRows() || scans && first.N > longPageItems
 }
 
 // holdsForTurn reports whether a call that is a chore has been set aside until its turn, or refused.

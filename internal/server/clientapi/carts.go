@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -44,12 +45,28 @@ func (s *service) CartGet(ctx context.Context, in *larchpb.CartRequest) (*larchp
 		return &larchpb.Cart{}, err
 	}
 	cart := res.Cart()
-	out := &larchpb.Cart{
+	return &larchpb.Cart{
 		State: larchpb.Cart_State(cart.State), Version: cart.Version,
-		LastTried: cart.LastTried, MsLeft: cart.MillisLeft,
+		LastTried: cart.LastTried, MsLeft: cart.MillisLeft, Lines: linesOf(cart.Lines),
+	}, nil
+}
+
+func linesOf(lines []command.Line) (out []*larchpb.Line) {
+	for _, l := range lines {
+		out = append(out, &larchpb.Line{Key: wire.ViewBytes(l.Key), Quantity: l.Quantity})
 	}
-	for _, l := range cart.Lines {
-		out.Lines = append(out.Lines, &larchpb.Line{Key: wire.ViewBytes(l.Key), Quantity: l.Quantity})
+	return out
+}
+
+func (s *service) CartList(ctx context.Context, in *larchpb.ScanRequest) (*larchpb.CartListResponse, error) {
+	limit := cmp.Or(in.GetLimit(), command.MaxPageItems)
+	res, err := s.run(ctx, in.GetStart(), command.Command{Op: command.CartScan, End: wire.View(in.GetEnd()), N: limit})
+	out := &larchpb.CartListResponse{}
+	if res.More {
+		out.Next = []byte(res.Value)
 	}
-	return out, nil
+	for _, it := range res.Items {
+		out.Carts = append(out.Carts, &larchpb.OpenCart{Name: []byte(it.Key), Version: it.N, MsLeft: it.M})
+	}
+	return out, err
 }

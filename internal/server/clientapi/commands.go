@@ -34,6 +34,7 @@ var briefMethods = map[string]brief{
 
 	larchpb.Larch_StockAdjust_FullMethodName: {decoding(stockAdjust), doneReply},
 	larchpb.Larch_CartReserve_FullMethodName: {decoding(cartReserve), doneReply},
+	larchpb.Larch_CartSource_FullMethodName:  {decodeCartSource, allocationReply},
 	larchpb.Larch_CartExtend_FullMethodName:  {decoding(cartExtend), doneReply},
 	larchpb.Larch_CartCommit_FullMethodName:  {decoding(cartSale(command.CartCommit)), doneReply},
 	larchpb.Larch_CartSell_FullMethodName:    {decoding(cartSale(command.CartSell)), doneReply},

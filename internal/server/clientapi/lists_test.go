@@ -21,9 +21,13 @@ func TestALongListIsRefusedWithoutBeingDecoded(t *testing.T) {
 	cart.Lines = slices.Repeat([]*larchpb.Line{{}}, items)
 	copy(cart.Lines, slices.Repeat([]*larchpb.Line{{Key: []byte("k"), Quantity: 1}}, command.MaxCartLines))
 	keys := &larchpb.KeysRequest{Keys: make([][]byte, items)}
+	manyLines := &larchpb.CartSourceRequest{Lines: slices.Repeat([]*larchpb.SourceLine{{}}, items)}
+	manyKeys := &larchpb.CartSourceRequest{Lines: []*larchpb.SourceLine{{Keys: keys.Keys}}}
 	for limit, send := range map[string]func() error{
-		"256 lines": func() error { _, err := api.CartReserve(t.Context(), cart); return err },
-		"1024 keys": func() error { _, err := api.StockGetMany(t.Context(), keys); return err },
+		"256 lines":       func() error { _, err := api.CartReserve(t.Context(), cart); return err },
+		"256 keys":        func() error { _, err := api.CartSource(t.Context(), manyLines); return err },
+		"256 keys in all": func() error { _, err := api.CartSource(t.Context(), manyKeys); return err },
+		"1024 keys":       func() error { _, err := api.StockGetMany(t.Context(), keys); return err },
 	} {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

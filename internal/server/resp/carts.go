@@ -57,7 +57,11 @@ func parseLines(pairs []string, number string) (string, error) {
 }
 
 // refusalBytes is the memory for a reply that names each of c's lines as short. That may be longer than c itself.
+// A CartSource needs more if it is granted.
 func refusalBytes(c *command.Command) (bytes int) {
+	if c.Op == command.CartSource {
+		return allocationBytes(c)
+	}
 	if c.Op.HasLines() {
 		for range c.Lines() {
 			bytes += len("line 256 has 9223372036854775807, ")
@@ -73,8 +77,12 @@ func renderCart(b []byte, t *task) []byte {
 	cart := t.parts[0].result.Cart()
 	b = redcon.AppendString(redcon.AppendArray(b, 5), cart.State.String())
 	b = redcon.AppendInt(redcon.AppendInt(redcon.AppendInt(b, cart.Version), cart.LastTried), cart.MillisLeft)
-	b = redcon.AppendArray(b, len(cart.Lines))
-	for _, line := range cart.Lines {
+	return appendLines(b, cart.Lines)
+}
+
+func appendLines(b []byte, lines []command.Line) []byte {
+	b = redcon.AppendArray(b, len(lines))
+	for _, line := range lines {
 		b = redcon.AppendInt(redcon.AppendBulkString(redcon.AppendArray(b, 2), line.Key), line.Quantity)
 	}
 	return b

@@ -50,11 +50,13 @@ func init() {
 		"FEED.READ":  {usage: "cursor [LIMIT n] [WAIT ms]", min: 1, max: 5, parse: parseFeedRead, render: renderFeed},
 
 		"CART.RESERVE": {usage: "cart version ttl_ms [key qty ...]", min: 3, max: many, parse: parseCart, render: renderOK},
+		"CART.SOURCE":  {usage: sourceUsage, min: 3, max: many, parse: parseSource, render: renderAllocation},
 		"CART.EXTEND":  {usage: "cart ttl_ms", min: 2, max: 2, parse: parseCartExtend, render: renderOK},
 		"CART.COMMIT":  {usage: "cart version [key qty ...]", min: 2, max: many, parse: parseCommit, render: renderOK},
 		"CART.SELL":    {usage: "cart version key qty [key qty ...]", min: 4, max: many, parse: parseSell, render: renderOK},
 		"CART.RELEASE": {usage: "cart", min: 1, max: 1, parse: eachKey(command.CartRelease), render: renderOK},
 		"CART.GET":     {usage: "cart", min: 1, max: 1, parse: eachKey(command.CartGet), render: renderCart},
+		"CART.LIST":    {usage: "start end [LIMIT n]", min: 2, max: 4, parse: parseCartList, render: renderHolds},
 
 		"GET":    {usage: "key", min: 1, max: 1, parse: eachKey(command.Get), render: renderValue},
 		"MGET":   {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Get), render: renderValues},
@@ -244,6 +246,11 @@ func parseHolds(t *task, args []string) error {
 
 func parseRange(t *task, args []string) error {
 	return parseListing(t, args[0], command.Command{Op: command.Scan, End: args[1]}, args[2:])
+}
+
+// parseCartList asks for items of a name and two numbers, which are rendered as those of holds are.
+func parseCartList(t *task, args []string) error {
+	return parseListing(t, args[0], command.Command{Op: command.CartScan, End: args[1]}, args[2:])
 }
 
 func parseListing(t *task, key string, c command.Command, options []string) (err error) {

@@ -184,10 +184,15 @@ func (s *Surveyor) take(name, value []byte) error {
 
 // hasWork reports whether the record that was decoded last owes a write, or will once it is loaded.
 func (s *Surveyor) hasWork(name string) bool {
-	_, hasNewDoubt := newDoubt(&s.view.Meta, name, &s.record.Record)
 	isOutside := func(it carts.Item) bool { return !s.view.Meta.Range.Contains(it.Key) }
 	straddles := s.record.Embedded && slices.ContainsFunc(s.record.Items, isOutside) // only a restore leaves such a one
-	return !s.record.Settled() || straddles || hasNewDoubt && s.view.Meta.Format >= formats.V11 && len(s.record.Items) > 0
+	return !s.record.Settled() || straddles || needsCheck(&s.view.Meta, name, &s.record.Record)
+}
+
+// needsCheck reports whether a stored record will ask its lines about a recovery's gap as soon as it is loaded.
+func needsCheck(meta *statedb.Meta, name string, r *carts.Record) bool {
+	_, hasNewDoubt := newDoubt(meta, name, r)
+	return hasNewDoubt && meta.Format >= formats.V11 && len(r.Items) > 0
 }
 
 func (s *Surveyor) consider(subject carts.Subject, expiry time.Duration) {

@@ -35,6 +35,12 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 			return err
 		}
 		return page.Read(func() {})
+	case command.CartScan:
+		page, err := m.OpenCartsPage(call, began)
+		if page == nil {
+			return err
+		}
+		return page.Read(func() {})
 	case command.StockStatus:
 		result, err = m.status(call.Key, c.ID, began)
 		result.Value = nameToFollow(result.Value, c.Expect)

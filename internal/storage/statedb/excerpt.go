@@ -37,8 +37,14 @@ func (e Excerpt) Close() { unref(e.runs) }
 
 // Scan is Range.Scan, at the excerpt's moment.
 func (e Excerpt) Scan(b Bounds, visit func(key, value []byte) bool) error {
+	return e.ScanWithDeleted(b, func(key, value []byte) bool { return len(value) == 0 || visit(key, value) })
+}
+
+// ScanWithDeleted is Scan for a reader that bounds its own work. It also visits, with an empty value, each key whose
+// deletion has yet to be merged away.
+func (e Excerpt) ScanWithDeleted(b Bounds, visit func(key, value []byte) bool) error {
 	m := sortedrun.NewMerge(e.runs, b.Lower, b.Upper)
-	for m.Next() && (len(m.Value) == 0 || visit(m.Key, m.Value)) {
+	for m.Next() && visit(m.Key, m.Value) {
 	}
 	return m.Close()
 }
