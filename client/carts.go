@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"iter"
 	"strings"
 	"time"
 
@@ -94,6 +95,21 @@ func (c *Client) CartGet(ctx context.Context, name string) (CartRecord, error) {
 		return CartRecord{}, err
 	}
 	return *res.Cart, nil
+}
+
+// OpenCart is a cart that has not ended.
+type OpenCart struct {
+	Name    string
+	Version int64 // in force, or zero if none was granted
+	Left    time.Duration
+}
+
+// CartList yields the open carts whose names are from start up to, but not including, end, in order.
+// Its bounds, its limit and its errors are as for Scan. Like CartGet, it waits for a cart that is being changed.
+func (c *Client) CartList(ctx context.Context, start, end string, limit int) iter.Seq2[OpenCart, error] {
+	return list(ctx, c, Op{start, command.Command{Op: command.CartScan, End: end}}, limit, func(it command.Item) OpenCart {
+		return OpenCart{Name: strings.Clone(it.Key), Version: it.N, Left: time.Duration(it.M) * time.Millisecond}
+	})
 }
 
 // StockAdjust adds each line's Quantity, which may be negative, to its count on hand: all or none, and once for each

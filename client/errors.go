@@ -142,6 +142,7 @@ var opNames = map[command.Op]string{
 	command.CartExtend: "cart extend", command.CartCommit: "cart commit", command.CartSell: "cart sell",
 	command.CartRelease: "cart release", command.StockHistory: "stock history", command.FeedSweep: "feed",
 	command.LoadCheck: "load check", command.ScanAt: "snapshot",
+	command.CartSource: "cart source", command.CartScan: "cart list",
 }
 
 // failure returns how a finished call failed, or nil. cause is what cut it short, if anything did.

@@ -27,6 +27,7 @@ type Result struct {
 	Status Status
 	Cart   *CartRecord
 
+	allocation     string // as the cluster sent it; see Allocation
 	rowCodes       string
 	lostIn, format int32 // see Range
 }
@@ -195,6 +196,8 @@ func (r *Result) fill(op command.Op, res *command.Result) {
 		r.Status = Status(res.N)
 	case op == command.CartGet && res.Found:
 		r.Found, r.Cart = true, cartRecordOf(res)
+	case op == command.CartSource && res.Code == command.OK:
+		r.allocation = strings.Clone(res.Value)
 	case op == command.StockLoad:
 		r.N, r.rowCodes = res.N, strings.Clone(res.Value)
 	case op == command.LoadCheck:

@@ -16,11 +16,13 @@ func init() {
 
 type cartCmd struct {
 	Reserve cartReserveCmd `cmd:"" help:"Make a cart hold exactly these lines."`
+	Source  cartSourceCmd  `cmd:"" help:"Make a cart hold these quantities, from the first of their keys that have them."`
 	Extend  cartExtendCmd  `cmd:"" help:"Make an open cart last longer."`
 	Commit  cartCommitCmd  `cmd:"" help:"Sell the whole cart; or just these lines, and release the rest."`
 	Sell    cartSellCmd    `cmd:"" help:"Sell these lines, and keep the rest held under a higher version."`
 	Release cartReleaseCmd `cmd:"" help:"Give a cart up."`
 	Get     cartGetCmd     `cmd:"" help:"Show a cart's state and lines."`
+	List    cartListCmd    `cmd:"" help:"List the open carts, in order of name."`
 }
 
 type cartArg struct {
@@ -125,7 +127,7 @@ func (c *cartGetCmd) Run(ctx context.Context) error {
 		}
 		lines, t := []fields{}, newTable("KEY", "QUANTITY")
 		for _, l := range cart.Lines {
-			lines = append(lines, withBytes(fields{"qty": l.Quantity}, "key", []byte(l.Key)))
+			lines = append(lines, lineFields(l))
 			t.row(legible(l.Key), l.Quantity)
 		}
 		forPrograms := fields{
@@ -139,6 +141,36 @@ func (c *cartGetCmd) Run(ctx context.Context) error {
 				t.flush()
 			}
 		})
+	})
+}
+
+func lineFields(l client.Line) fields {
+	return withBytes(fields{"qty": l.Quantity}, "key", []byte(l.Key))
+}
+
+type cartListCmd struct {
+	dataFlags
+	Start string `arg:"" optional:"" help:"The first name to list."`
+	End   string `arg:"" optional:"" help:"The name to stop before. The default is no bound."`
+	Limit int    `help:"List at most this many; 0 for all." default:"0"`
+}
+
+// Run prints carts as they arrive, so with --json each is an object on a line of its own.
+func (c *cartListCmd) Run(ctx context.Context) error {
+	return c.with(ctx, func(db *client.Client) error {
+		for cart, err := range db.CartList(ctx, c.Start, c.End, c.Limit) {
+			if err != nil {
+				return err
+			}
+			f := withBytes(fields{"version": cart.Version, "ms_left": cart.Left.Milliseconds()}, "name", []byte(cart.Name))
+			err := c.print(f, func() {
+				fmt.Fprintf(stdout, "%s\tversion %d, with %v left\n", legible(cart.Name), cart.Version, cart.Left)
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
