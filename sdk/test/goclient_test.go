@@ -81,6 +81,13 @@ func runGo(t *testing.T, c *client.Client, r request) (any, error) {
 		return nil, c.StockAdjust(ctx, key, lines(a[1])...)
 	case "cart_reserve":
 		return nil, c.CartReserve(ctx, key, number(a[1]), millis(a[2]), lines(a[3])...)
+	case "cart_source":
+		allocation, err := c.CartSource(ctx, key, number(a[1]), millis(a[2]), each(a[3].([]any), sourceLine)...)
+		return each(allocation, showLine), err
+	case "cart_list":
+		return collect(c.CartList(ctx, key, name(a[1]), limit), func(cart client.OpenCart) object {
+			return object{"name": showName(cart.Name), "version": cart.Version}
+		})
 	case "cart_extend":
 		return nil, c.CartExtend(ctx, key, millis(a[1]))
 	case "cart_commit":
@@ -148,6 +155,15 @@ func lines(arg any) []client.Line {
 	return each(pairs, func(pair any) client.Line {
 		return client.Line{Key: name(pair.([]any)[0]), Quantity: number(pair.([]any)[1])}
 	})
+}
+
+func sourceLine(arg any) client.SourceLine {
+	given := arg.(object)
+	l := client.SourceLine{Quantity: number(given["quantity"]), Keep: number(given["keep"])}
+	if l.Keys = each(given["keys"].([]any), name); given["min"] != nil {
+		l.Min = new(number(given["min"]))
+	}
+	return l
 }
 
 func showBytes(raw []byte) object {

@@ -72,11 +72,13 @@ export class Client {
   readonly stockHistory = this.#method(commands.stockHistory);
   readonly stockAdjust = this.#method(commands.stockAdjust);
   readonly cartReserve = this.#method(commands.cartReserve);
+  readonly cartSource = this.#method(commands.cartSource);
   readonly cartExtend = this.#method(commands.cartExtend);
   readonly cartCommit = this.#method(commands.cartCommit);
   readonly cartSell = this.#method(commands.cartSell);
   readonly cartRelease = this.#method(commands.cartRelease);
   readonly cartGet = this.#method(commands.cartGet);
+  readonly cartList = this.#method(commands.cartList);
   readonly feedStart = this.#method(commands.feedStart);
   readonly feedRead = this.#method(commands.feedRead);
   readonly scan = this.#method(commands.scan);

@@ -6,7 +6,9 @@
  */
 
 import {InvalidError} from "./errors.js";
-import type {Cart, Counts, Event, FeedPage, Hold, Integer, Lines, Name, Row, Status, Stock} from "./results.js";
+import type {
+  Cart, Counts, Event, FeedPage, Hold, Integer, Line, Lines, Name, OpenCart, Row, SourceLine, Status, Stock,
+} from "./results.js";
 import {Command, flag, integer, known, name, option, pairs, text} from "./wire.js";
 
 const WRITE = {writes: true};
@@ -91,6 +93,22 @@ export function cartReserve(cart: Name, version: Integer, ttlMs: number, lines: 
   return withLines(["CART.RESERVE", name(cart), integer(version), integer(ttlMs)], pairs(lines), nothing);
 }
 
+/**
+ * Is like `cartReserve`, but each line takes from its keys in order. Returns what the cart now holds.
+ *
+ * Each shortage of an `InsufficientError` has a line's first key, and what that line could have had from all its keys.
+ */
+export function cartSource(cart: Name, version: Integer, ttlMs: number, lines: readonly SourceLine[]): Command<Line[]> {
+  if (!isArray(lines)) throw new InvalidError("cartSource takes an array of lines");
+  const encoded = Array.from(lines, sourceLine);
+  const head = ["CART.SOURCE", name(cart), integer(version), integer(ttlMs)] as const;
+  return new Command([...head, ...encoded.flatMap(line => line.words)], parseLines, {
+    writes: true,
+    keys: [head[1], ...encoded.flatMap(line => line.keys)],
+    lineKeys: encoded.flatMap(line => line.keys.slice(0, 1)),
+  });
+}
+
 /** Makes a cart last at least that long from now. */
 export function cartExtend(cart: Name, ttlMs: number): Command<void> {
   return new Command(["CART.EXTEND", name(cart), integer(ttlMs)], nothing, WRITE);
@@ -121,6 +139,12 @@ export function cartGet(cart: Name): Command<Cart | null> {
   return new Command(["CART.GET", name(cart)], parseCart);
 }
 
+/** Lists the open carts whose names are from `start` up to `end`. An empty end is no bound. */
+export function cartList(start: Name, end: Name, options: {limit?: number} = {}): Command<OpenCart[]> {
+  const {limit} = known(options, "limit");
+  return new Command(["CART.LIST", name(start), name(end), ...option("LIMIT", limit)], parseOpenCarts, {keys: []});
+}
+
 /** Returns a cursor for the changes from now on, of the keys from `start` up to `end`. An empty end is no bound. */
 export function feedStart(start: Name, end: Name): Command<string> {
   return new Command(["FEED.START", name(start), name(end)], String, {keys: []});
@@ -143,6 +167,19 @@ export function scan(start: Name, end: Name, options: {limit?: number} = {}): Co
 function withLines<T>(head: [string, Name, ...Name[]], lines: Name[], parse: (reply: never) => T): Command<T> {
   const lineKeys = lines.filter((_, i) => i % 2 === 0);
   return new Command([...head, ...lines], parse, {writes: true, keys: [head[1], ...lineKeys], lineKeys});
+}
+
+/** Is `Array.isArray`, which would make the items of a readonly array `any`. */
+function isArray(value: unknown): boolean {
+  return Array.isArray(value);
+}
+
+function sourceLine(line: SourceLine): {words: Name[]; keys: Name[]} {
+  const {quantity, keys: given, min, keep} = known(line, "quantity", "keys", "min", "keep");
+  if (!isArray(given) || given.length === 0) throw new InvalidError("a line's keys must be an array of one or more");
+  const keys = Array.from(given, name);
+  const options = [...option("MIN", min), ...option("KEEP", keep)];
+  return {words: ["LINE", integer(quantity), ...options, "FROM", integer(keys.length), ...keys], keys};
 }
 
 type RawCounts = [string, string];
@@ -168,8 +205,16 @@ function parseHolds(reply: [Buffer, string, string][]): Hold[] {
 function parseCart(reply: RawCart | null): Cart | null {
   if (reply === null) return null;
   const [state, version, lastTried, msLeft, rawLines] = reply;
-  const lines = rawLines.map(([key, quantity]) => ({key: text(key), quantity: BigInt(quantity)}));
+  const lines = parseLines(rawLines);
   return {state, version: BigInt(version), lastTried: BigInt(lastTried), msLeft: Number(msLeft), lines};
+}
+
+function parseLines(reply: [Buffer, string][]): Line[] {
+  return reply.map(([key, quantity]) => ({key: text(key), quantity: BigInt(quantity)}));
+}
+
+function parseOpenCarts(reply: [Buffer, string, string][]): OpenCart[] {
+  return reply.map(([cart, version, ms]) => ({name: text(cart), version: BigInt(version), msLeft: Number(ms)}));
 }
 
 function parseEvents(reply: RawEvent[]): Event[] {

@@ -12,6 +12,16 @@ export type Integer = number | bigint;
 /** Keys with their quantities: an object, a Map, an array of pairs, or the lines of a `Cart`. */
 export type Lines = Readonly<Record<string, Integer>> | Iterable<readonly [Name, Integer] | Line>;
 
+/** A quantity, and the keys to take it from, in order. */
+export interface SourceLine {
+  quantity: Integer;
+  keys: readonly Name[];
+  /** The fewest units that will do, which is all of them by default. */
+  min?: Integer;
+  /** The line takes no unit that would leave fewer than this available on a key. */
+  keep?: Integer;
+}
+
 /** What became of an id or a hold. */
 export type Status = "APPLIED" | "REFUSED" | "HELD" | "COMMITTED" | "RELEASED" | "EXPIRED";
 
@@ -47,6 +57,13 @@ export interface Cart {
   lastTried: bigint;
   msLeft: number;
   lines: Line[];
+}
+
+/** A cart that has not ended. Its version is zero if none was granted. */
+export interface OpenCart {
+  name: Name;
+  version: bigint;
+  msLeft: number;
 }
 
 /** One change of a key's counts, with the counts that follow it. */

@@ -5,7 +5,7 @@
 
 from . import commands
 from ._clients import AsyncClient, Client
-from ._wire import Command, Lines, Name
+from ._wire import Command, Lines, Name, SourceLine
 from .errors import (
     ClosedError,
     CommittedError,
@@ -28,7 +28,7 @@ from .errors import (
     UnauthenticatedError,
     WrongTypeError,
 )
-from .results import Cart, Counts, Event, FeedPage, Hold, Line, Row, Status, Stock
+from .results import Cart, Counts, Event, FeedPage, Hold, Line, OpenCart, Row, Status, Stock
 
 __all__ = [
     "AsyncClient",
@@ -53,12 +53,14 @@ __all__ = [
     "Name",
     "NoHoldError",
     "NotAppliedError",
+    "OpenCart",
     "OtherClusterError",
     "OutcomeUnknownError",
     "RefusedError",
     "ReleasedError",
     "Row",
     "Shortage",
+    "SourceLine",
     "StaleError",
     "Status",
     "Stock",

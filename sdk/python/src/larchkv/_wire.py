@@ -3,7 +3,7 @@
 import operator
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NotRequired, TypedDict, TypeVar
 
 from . import errors
 
@@ -14,6 +14,20 @@ Name = str | bytes
 
 Lines = Mapping[str, int] | Mapping[bytes, int] | Iterable[tuple[Name, int]]
 """Keys with their quantities."""
+
+
+class SourceLine(TypedDict):
+    """A quantity, and the keys to take it from, in order.
+
+    `min` is the fewest units that will do, which is all of them by default. The line takes no unit that would leave
+    fewer than `keep` available on a key.
+    """
+
+    quantity: int
+    keys: Iterable[Name]
+    min: NotRequired[int]
+    keep: NotRequired[int]
+
 
 # A node hangs up on a command beyond these bounds, which would look like a failure of that node.
 MAX_WORDS = 16_384
@@ -90,6 +104,19 @@ def pairs(lines: Lines) -> list[bytes]:
         return [word for key, quantity in given for word in (name(key), integer(quantity))]
     except (TypeError, ValueError) as error:
         raise errors.InvalidError("lines must be a mapping, or pairs of a key and a quantity") from error
+
+
+def source_line(line: SourceLine) -> tuple[list[bytes], list[bytes]]:
+    """Encodes a line as the words before its keys, and its keys. A misspelt `keep` must not go unnoticed."""
+    if not isinstance(line, Mapping) or not {"quantity", "keys"} <= set(line) <= {"quantity", "keys", "min", "keep"}:
+        raise errors.InvalidError(f"a line must have quantity and keys, and may have min and keep, unlike {line!r:.100}")
+    given = line["keys"]
+    is_ordered = isinstance(given, Iterable) and not isinstance(given, str | bytes | set | frozenset)
+    keys = [name(key) for key in given] if is_ordered else []
+    if not keys:
+        raise errors.InvalidError(f"a line's keys must be a list of one or more, not {given!r:.100}")
+    options = option(b"MIN", line.get("min")) + option(b"KEEP", line.get("keep"))
+    return [b"LINE", integer(line["quantity"]), *options, b"FROM", integer(len(keys))], keys
 
 
 def text(raw: bytes) -> str:

@@ -4,12 +4,12 @@ All of them are safe to repeat, which is what lets a client retry. A command tha
 here. The caller chooses each id and name, and never uses one twice on a key.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, TypeVar
 
-from ._wire import Command, Lines, Name, flag, integer, name, option, pairs, text
+from ._wire import Command, Lines, Name, SourceLine, flag, integer, name, option, pairs, source_line, text
 from .errors import InvalidError
-from .results import Cart, Counts, Event, FeedPage, Hold, Line, Row, Status, Stock
+from .results import Cart, Counts, Event, FeedPage, Hold, Line, OpenCart, Row, Status, Stock
 
 T = TypeVar("T")
 
@@ -89,6 +89,23 @@ def cart_reserve(cart: Name, version: int, ttl_ms: int, lines: Lines) -> Command
     return _with_lines([b"CART.RESERVE", name(cart), integer(version), integer(ttl_ms)], pairs(lines), _nothing)
 
 
+def cart_source(cart: Name, version: int, ttl_ms: int, lines: Iterable[SourceLine]) -> Command[list[Line]]:
+    """Is like `cart_reserve`, but each line takes from its keys in order. Returns what the cart now holds.
+
+    Each shortage of an `InsufficientError` has a line's first key, and what that line could have had from all its keys.
+    """
+    if isinstance(lines, str | bytes | Mapping) or not isinstance(lines, Iterable):
+        raise InvalidError(f"cart_source takes a list of lines, not {lines!r:.100}")
+    words = [b"CART.SOURCE", name(cart), integer(version), integer(ttl_ms)]
+    keys, first_keys = [words[1]], []
+    for line in lines:
+        head, its_keys = source_line(line)
+        words += head + its_keys
+        keys += its_keys
+        first_keys.append(its_keys[0])
+    return Command(words, _lines, writes=True, keys=keys, line_keys=first_keys)
+
+
 def cart_extend(cart: Name, ttl_ms: int) -> Command[None]:
     """Makes a cart last at least that long from now."""
     return Command([b"CART.EXTEND", name(cart), integer(ttl_ms)], _nothing, writes=True)
@@ -115,6 +132,12 @@ def cart_release(cart: Name) -> Command[None]:
 def cart_get(cart: Name) -> Command[Cart | None]:
     """Reads a cart. None means that there is none, or that it has been forgotten."""
     return Command([b"CART.GET", name(cart)], _cart)
+
+
+def cart_list(start: Name, end: Name, *, limit: int | None = None) -> Command[list[OpenCart]]:
+    """Lists the open carts whose names are from `start` up to `end`. An empty end is no bound."""
+    words = [b"CART.LIST", name(start), name(end), *option(b"LIMIT", limit)]
+    return Command(words, lambda reply: [OpenCart(text(cart[0]), *cart[1:3]) for cart in reply], keys=())
 
 
 def feed_start(start: Name, end: Name) -> Command[str]:
@@ -146,7 +169,11 @@ def _cart(reply: Any) -> Cart | None:
     if reply is None:
         return None
     state, version, last_tried, ms_left, lines = reply[:5]
-    return Cart(state.decode(), version, last_tried, ms_left, [Line(text(key), quantity) for key, quantity in lines])
+    return Cart(state.decode(), version, last_tried, ms_left, _lines(lines))
+
+
+def _lines(reply: Any) -> list[Line]:
+    return [Line(text(key), quantity) for key, quantity in reply]
 
 
 def _events(reply: Any) -> list[Event]:

@@ -50,6 +50,14 @@ class Cart(NamedTuple):
     lines: list[Line]
 
 
+class OpenCart(NamedTuple):
+    """A cart that has not ended. Its version is zero if none was granted."""
+
+    name: str
+    version: int
+    ms_left: int
+
+
 class Event(NamedTuple):
     """One change of a key's counts. `time` orders the key's events, and the last three fields follow the change."""
 
