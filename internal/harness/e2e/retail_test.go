@@ -58,13 +58,13 @@ func TestTheRecipesWorkAsWritten(t *testing.T) {
 	}
 	c := start(t, devcluster.Config{})
 	for _, protocol := range []int{2, 3} {
-		prefix := fmt.Sprintf(" resp%d/", protocol)
-		apart := strings.NewReplacer(" s1", prefix+"s1", " transfer/", prefix+"transfer/")
+		prefix := fmt.Sprintf("resp%d/", protocol)
+		apart := strings.NewReplacer(" s1", " "+prefix+"s1", "[s1", "["+prefix+"s1", " transfer/", " "+prefix+"transfer/")
 		c.verb(apart.Replace("split s17/cup s17/kettle s18/")).prints()
 		port := redis.NewClient(&redis.Options{Addr: c.Node(protocol - 1).Resp, Protocol: protocol})
 		defer port.Close()
 		for _, step := range steps {
-			if got := ask(t, port, apart.Replace(step[1])); got != step[2] {
+			if got := ask(t, port, apart.Replace(step[1])); got != apart.Replace(step[2]) {
 				t.Fatalf("in RESP%d, %s: got %s, want %s", protocol, step[1], got, step[2])
 			}
 		}
