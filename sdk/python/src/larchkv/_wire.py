@@ -109,7 +109,7 @@ def pairs(lines: Lines) -> list[bytes]:
 def source_line(line: SourceLine) -> tuple[list[bytes], list[bytes]]:
     """Encodes a line as the words before its keys, and its keys. A misspelt `keep` must not go unnoticed."""
     if not isinstance(line, Mapping) or not {"quantity", "keys"} <= set(line) <= {"quantity", "keys", "min", "keep"}:
-        raise errors.InvalidError(f"a line must have quantity and keys, and may have min and keep, unlike {line!r:.100}")
+        raise errors.InvalidError(f"a line has quantity and keys, and may have min and keep, unlike {line!r:.100}")
     given = line["keys"]
     is_ordered = isinstance(given, Iterable) and not isinstance(given, str | bytes | set | frozenset)
     keys = [name(key) for key in given] if is_ordered else []
