@@ -70,14 +70,15 @@ type Config struct {
 // run is the state of Run.
 type run struct {
 	Config
-	ledger   *ledger
-	random   *rand.Rand // only for the goroutine that called Run
-	prefix   string     // of every key
-	lab      *lab       // nil if the faults come from elsewhere
-	admin    *adminclient.Client
-	clients  []*client.Client
-	watcher  *watcher
-	format10 bool // the run has founded the cluster, in that format or a later one
+	ledger  *ledger
+	random  *rand.Rand // only for the goroutine that called Run
+	prefix  string     // of every key
+	lab     *lab       // nil if the faults come from elsewhere
+	admin   *adminclient.Client
+	clients []*client.Client
+	watcher *watcher
+	// format10 and format11 say that the run has founded the cluster, in that format or a later one.
+	format10, format11 bool
 
 	earlier *inventory      // what earlier rounds left behind
 	shops   []*traffic.Shop // that have yet to be judged
@@ -137,7 +138,7 @@ func (r *run) open(ctx context.Context, abort context.CancelCauseFunc) (err erro
 		if err != nil {
 			return err
 		}
-		r.format10 = status.Format >= formats.V10.Number()
+		r.format10, r.format11 = status.Format >= formats.V10.Number(), status.Format >= formats.V11.Number()
 	}
 	var options []client.Option
 	if r.Cluster != 0 {
@@ -176,7 +177,8 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	prefix := fmt.Sprintf("%s%05d/", r.prefix, number)
 	cfg := traffic.Config{
 		Prefix: prefix, Seed: r.random.Uint64(), Rate: r.Rate, IDWindow: r.IDWindow, Began: r.ledger.began,
-		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token, Format10: r.format10,
+		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token,
+		Format10: r.format10, Format11: r.format11,
 		PlainCounters: r.lab != nil,
 	}
 	shopPrefix := "chaos/carts/" + prefix // where no scan of the other keys reaches

@@ -38,8 +38,11 @@ type cartOp struct {
 	lines basket
 	// arguments is the same, and not zero, for the attempts at one command.
 	arguments uint8
-	// shown is the lines in the answer to a CartGet.
+	// shown is the lines in the answer to a CartGet or a CartSource.
 	shown basket
+	// A CartSource has its lines in sources, and in allocations all that it may have been granted.
+	sources     []sourceLine
+	allocations []basket
 	// outlastsWait says that the cart is known to have been made within the id window of this attempt.
 	outlastsWait bool
 }
@@ -97,7 +100,7 @@ func (c cart) run(o *cartOp) []cartOutcome {
 		return c.answers(command.Lost)
 	}
 	switch o.Command.Op {
-	case command.CartReserve:
+	case command.CartReserve, command.CartSource:
 		return c.reserve(o)
 	case command.StockAdjust:
 		return c.adjust(o)
@@ -197,6 +200,9 @@ func (c cart) reserve(o *cartOp) []cartOutcome {
 	if granted.held, granted.deadline = o.lines, o.deadline(); c.version != 0 {
 		granted.deadline = max(granted.deadline, c.deadline)
 	}
+	if o.Command.Op == command.CartSource {
+		return c.source(o, granted)
+	}
 	if c.held.covers(o.lines) {
 		return granted.answers(command.OK)
 	}
@@ -290,6 +296,9 @@ func (c cart) sell(o *cartOp) []cartOutcome {
 // shows reports whether a CartGet's answer describes the cart. One that was released or has expired
 // may also count a change that was cut short.
 func (c cart) shows(o *cartOp) bool {
+	if o.Command.Op == command.CartScan {
+		return c.isListedBy(o)
+	}
 	if c.isLost || o.Result.Code == command.Lost {
 		return c.isLost && o.Result.Code == command.Lost
 	}

@@ -48,6 +48,7 @@ func (d *Doubt) NoteRecovery(at time.Duration) {
 
 // Carts judges a history of commands on carts and adjustments, and on the stock keys that those name. The keys must
 // start out absent, and may otherwise only be read, added to, or given single holds that are left to expire.
+// A listing of carts must end just after the name of one, and is taken as a read of that cart.
 //
 // Each cart's answers must fit some order of its commands, under a model that knows nothing of lines' writes. That
 // search also yields, for each moment, the least and the most that the cart can have held and sold of each key. Summed
@@ -64,9 +65,14 @@ func Carts(ops []Op, opts CartOptions) *Report {
 	slices.SortStableFunc(ops, func(a, b Op) int { return cmp.Compare(a.Call, b.Call) })
 	carts, shelves := map[string][]Op{}, shelves{}
 	for _, o := range ops {
-		if o.Command.Op.Cart() {
+		switch {
+		case o.Command.Op.Cart():
 			carts[o.Key] = append(carts[o.Key], o)
-		} else {
+		case o.Command.Op == command.CartScan:
+			if entry, isReached := lastOfListing(o, r.Of(CartsEndOnce)); isReached {
+				carts[entry.Key] = append(carts[entry.Key], entry)
+			}
+		default:
 			shelves.of(o.Key).ops = append(shelves.of(o.Key).ops, o)
 		}
 	}
@@ -102,8 +108,17 @@ func (o *Op) inDoubt() bool {
 }
 
 // wanted returns how much a command's lines take from each key. The credits of an adjustment are negative.
+// For a CartSource it is the most that they can take.
 func wanted(c *command.Command) map[string]int64 {
 	sums := map[string]int64{}
+	if c.Op == command.CartSource {
+		for _, l := range command.SourceLines(c.Value) {
+			for _, key := range l.Keys {
+				sums[key] = l.Quantity
+			}
+		}
+		return sums
+	}
 	for key, quantity := range c.Lines() {
 		if c.Op == command.StockAdjust {
 			quantity = -quantity

@@ -60,6 +60,7 @@ func followCart(ops []Op, opts CartOptions, shelves shelves, v *Verdict) bool {
 		}
 	}
 	for i := range s.ops {
+		s.ops[i].allocations = s.allocationsOf(&s.ops[i])
 		s.ops[i].outlastsWait = slices.ContainsFunc(ops, func(o Op) bool {
 			return o.Command.Op.Grows() && o.Status == command.Done && o.Return < s.ops[i].Call+opts.IDWindow*99/100
 		})
@@ -115,22 +116,32 @@ func describeOps(ops []Op) string {
 func (s *cartSearch) add(o Op) error {
 	added := cartOp{Op: o, arguments: uint8(len(s.ops) + 1)}
 	asked, shown := wanted(&o.Command), map[string]int64{}
-	if o.Command.Op == command.CartGet {
-		for _, l := range o.Result.Cart().Lines {
-			shown[l.Key] += l.Quantity
-		}
+	for _, l := range shownLines(&o) {
+		shown[l.Key] += l.Quantity
 	}
 	fits := s.fill(&added.lines, asked) && s.fill(&added.shown, shown)
-	if !fits || len(s.ops) == maxCartOps || o.Command.N > maxCartVersions {
+	if !fits || len(s.ops) == maxCartOps || o.Command.Op.Cart() && o.Command.N > maxCartVersions {
 		return errors.New("it has too many keys, attempts or versions")
 	}
+	added.sources = s.sourcesOf(&o.Command)
 	for _, earlier := range s.ops {
 		a, b := &earlier.Command, &o.Command
-		if sameNumbers := a.N == b.N && a.M == b.M; a.Op == b.Op && sameNumbers && earlier.lines == added.lines {
+		sameLines := earlier.lines == added.lines && (a.Op != command.CartSource || a.Value == b.Value)
+		if a.Op == b.Op && a.N == b.N && a.M == b.M && sameLines {
 			added.arguments = earlier.arguments
 		}
 	}
 	s.ops = append(s.ops, added)
+	return nil
+}
+
+func shownLines(o *Op) []command.Line {
+	switch {
+	case o.Command.Op == command.CartGet:
+		return o.Result.Cart().Lines
+	case o.isAllocation():
+		return o.Result.Allocation()
+	}
 	return nil
 }
 
@@ -218,7 +229,7 @@ func (s *cartSearch) step(g guess, i int, reach func(guess)) {
 	o, answered := &s.ops[i], g.answered|1<<i
 	switch {
 	case o.Status != command.Done && !o.inDoubt(): // it was refused, and so is never applied
-	case o.Command.Op != command.CartGet:
+	case o.Command.Op.Writes():
 		reach(guess{g.opened(o), g.answered})
 		outcomes := g.run(o)
 		if s.inDoubt {
@@ -228,7 +239,8 @@ func (s *cartSearch) step(g guess, i int, reach func(guess)) {
 			outcomes = append(outcomes, g.refuseSkippedVersion(o)...)
 		}
 		for _, outcome := range outcomes {
-			if o.Status == command.Done && outcome.code == o.Result.Code {
+			sameLines := !o.isAllocation() || outcome.held == o.shown
+			if o.Status == command.Done && outcome.code == o.Result.Code && sameLines {
 				reach(guess{outcome.cart, answered})
 			} else {
 				reach(guess{outcome.cart, g.answered})

@@ -64,6 +64,8 @@ func describeCommand(c *command.Command) string {
 		return "STOCK.GET"
 	case command.StockStatus:
 		return "STOCK.STATUS " + c.ID
+	case command.CartScan:
+		return fmt.Sprintf("CART.LIST to %q LIMIT %d", c.End, c.N)
 	case command.Holds:
 		return fmt.Sprintf("STOCK.HOLDS AFTER %q LIMIT %d", c.ID, c.N)
 	case command.Set:
@@ -94,6 +96,9 @@ func describeCommand(c *command.Command) string {
 }
 
 func describeCartCommand(c *command.Command) string {
+	if c.Op == command.CartSource {
+		return describeSourcing(c)
+	}
 	text := map[command.Op]string{
 		command.CartGet: "CART.GET", command.CartRelease: "CART.RELEASE", command.StockAdjust: "STOCK.ADJUST",
 		command.CartReserve: fmt.Sprintf("CART.RESERVE %d %dms", c.N, c.M),
@@ -131,7 +136,9 @@ func describeResult(op command.Op, res *command.Result) string {
 		return command.IDStatus(res.N).String()
 	case command.CartGet:
 		return fmt.Sprint(res.Cart())
-	case command.Scan, command.Holds:
+	case command.CartSource:
+		return fmt.Sprint(res.Allocation())
+	case command.Scan, command.Holds, command.CartScan:
 		return describeItems(res.Items)
 	}
 	return "OK"

@@ -182,6 +182,10 @@ func (all shelves) judgeGrants(ops []Op, v *Verdict) {
 		if !o.Command.Op.Grows() || o.Status != command.Done {
 			continue
 		}
+		if o.Command.Op == command.CartSource {
+			all.judgeSourcing(o, ops, v)
+			continue
+		}
 		// A repeat gets the first answer, so the stock may be that of any moment since the cart began.
 		spare := func(key string) bounds {
 			e := all.of(key).during(ops[0].Call, o.Return, o.Key)

@@ -39,6 +39,9 @@ type Action struct {
 
 // Shop draws visits. One goroutine at a time may use it.
 type Shop struct {
+	// KeepsToFormat10 leaves out the commands that the last release lacks.
+	KeepsToFormat10 bool
+
 	prefix   string
 	random   *rand.Rand
 	serial   int
@@ -164,16 +167,16 @@ type customer struct {
 	own     []string
 	basket  []string       // the products that the cart may have
 	version int64          // the last that was used
-	lines   []command.Line // of the last reserve
+	lines   []command.Line // of the last reserve, or what the last sourcing may have got
 	sent    []command.Command
 }
 
 func (s *Shop) checkout() Visit {
 	own, deliveries := s.stock()
 	c := &customer{Shop: s, cart: s.newCart(), own: own, basket: append(slices.Clone(own), s.shared(), s.shared())}
-	visit := append(Visit{deliveries}, c.rounds(c.reserve())...)
+	visit := append(Visit{deliveries}, c.rounds(c.change())...)
 	for range s.random.IntN(4) {
-		visit = append(visit, c.rounds(pick(s, c.reserve, c.reserve, c.sell, c.sell, c.extend, c.repeat)())...)
+		visit = append(visit, c.rounds(pick(s, c.change, c.change, c.sell, c.sell, c.extend, c.repeat)())...)
 	}
 	if abandons := s.random.IntN(4) == 0; !abandons {
 		visit = append(visit, c.rounds(pick(s, c.commit, c.commit, c.release)())...)
@@ -190,7 +193,7 @@ func (c *customer) rounds(first command.Command) Visit {
 		rival.Delay += round[0].Delay
 		round = append(round, rival)
 	}
-	return Visit{round, reads(c.own)}
+	return Visit{round, append(reads(c.own), c.listings()...)}
 }
 
 func (c *customer) reserve() command.Command {

@@ -103,6 +103,7 @@ func newRun(seed uint64, trace io.Writer) *run {
 	r.load = workload.New(r.Cluster, r.plan.keys)
 	if usesCarts(seed) {
 		r.shop = r.load.NewShop()
+		r.shop.KeepsToFormat10 = upgrades(seed) && !rehearses(seed)
 	}
 	if followsFeed(seed) {
 		r.feed = followFeed(r.Cluster)

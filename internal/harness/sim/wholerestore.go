@@ -166,6 +166,9 @@ func (c *cut) check(cart string) error {
 		if record.Embedded {
 			item.Held = 0
 		}
+		if record.Plan != "" { // a key that sourcing has left behind holds what it gave, until the change is decided
+			item.Held = max(item.Held, item.Want)
+		}
 		if item.Owed && line.Time > record.Step || !item.Owed && line.Held != item.Held {
 			return fmt.Errorf("cart %q is %+v, and its line on %q is %+v", cart, record, item.Key, line)
 		}

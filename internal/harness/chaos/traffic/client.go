@@ -67,6 +67,16 @@ func (d goAPI) holds(ctx context.Context, key string, limit int) (rows []command
 	return rows, nil
 }
 
+func (d goAPI) openCarts(ctx context.Context, start, end string, limit int) (carts []command.Item, err error) {
+	for cart, err := range d.CartList(ctx, start, end, limit) {
+		if err != nil {
+			return nil, err
+		}
+		carts = append(carts, command.Item{Key: cart.Name, N: cart.Version, M: cart.Left.Milliseconds()})
+	}
+	return carts, nil
+}
+
 func (d goAPI) load(ctx context.Context, c *command.Command) (command.Result, error) {
 	var counts []client.Count
 	for key, count := range c.LoadRows() {
@@ -95,6 +105,8 @@ func (d goAPI) do(ctx context.Context, o *check.Op) {
 		o.Result.Items, err = Scan(ctx, d.Client, o.Key, c.End, int(c.N))
 	case command.Holds:
 		o.Result.Items, err = d.holds(ctx, o.Key, int(c.N))
+	case command.CartScan:
+		o.Result.Items, err = d.openCarts(ctx, o.Key, c.End, int(c.N))
 	case command.StockLoad:
 		o.Result, err = d.load(ctx, c)
 	default:
@@ -105,6 +117,8 @@ func (d goAPI) do(ctx context.Context, o *check.Op) {
 			o.Result.N, o.Result.Held, o.Result.Shortfall = res.Stock.OnHand, res.Stock.Held, res.Stock.Shortfall
 		} else if c.Op == command.StockStatus {
 			o.Result.N = int64(res.Status)
+		} else if c.Op == command.CartSource {
+			o.Result = allocationResult(res.Allocation())
 		} else if res.Cart != nil {
 			o.Result = cartResult(res.Cart)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/redcon"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/check"
 	"github.com/larchkv/larch/internal/harness/redisconn"
@@ -128,6 +129,8 @@ func unforcedWords(o *check.Op) []string {
 		return []string{"EXISTS", o.Key}
 	case command.Scan:
 		return []string{"RANGE", o.Key, c.End, "LIMIT", n}
+	case command.CartScan:
+		return []string{"CART.LIST", o.Key, c.End, "LIMIT", n}
 	case command.StockGet:
 		return []string{"STOCK.GET", o.Key, "SHORT"}
 	case command.StockStatus:
@@ -205,7 +208,11 @@ func interpret(o *check.Op, reply redcon.RESP) {
 		if shaped = null; !null {
 			*res, shaped = cartReply(reply)
 		}
-	case command.Scan, command.Holds:
+	case command.CartSource:
+		var lines []client.Line
+		lines, shaped = linesReply(reply)
+		*res = allocationResult(lines)
+	case command.Scan, command.Holds, command.CartScan:
 		res.Items, shaped = items(reply)
 	default:
 		shaped = ok

@@ -40,6 +40,7 @@ type Shop struct {
 func OpenShop(ctx context.Context, cfg Config) *Shop {
 	s := &Shop{cfg: cfg, apis: make(chan api, shopAPIs)}
 	s.scripts = shoppers.New(cfg.Prefix, rand.New(rand.NewPCG(cfg.Seed, shopAPIs)))
+	s.scripts.KeepsToFormat10 = !cfg.Format11
 	for i := range shopAPIs {
 		s.apis <- newAPI(&s.cfg, i, rand.New(rand.NewPCG(cfg.Seed, uint64(i))))
 	}
@@ -163,12 +164,28 @@ func cartReply(reply redcon.RESP) (_ command.Result, shaped bool) {
 		}
 	}
 	r.Version, r.LastTried, shaped = pair(e[1:3])
-	for _, line := range elements(e[4]) {
+	lines, hasLines := linesReply(e[4])
+	r.Lines = lines
+	return cartResult(&r), shaped && hasLines && r.State != client.CartUnknown
+}
+
+// linesReply reads a reply of the form [[key, quantity]...].
+func linesReply(reply redcon.RESP) (lines []client.Line, shaped bool) {
+	for _, line := range elements(reply) {
 		fields := elements(line)
 		if len(fields) != 2 {
-			return command.Result{}, false
+			return nil, false
 		}
-		r.Lines = append(r.Lines, client.Line{Key: fields[0].String(), Quantity: fields[1].Int()})
+		lines = append(lines, client.Line{Key: fields[0].String(), Quantity: fields[1].Int()})
 	}
-	return cartResult(&r), shaped && r.State != client.CartUnknown
+	return lines, reply.Type == redcon.Array
+}
+
+// allocationResult returns the answer to a CartSource, as the cluster sent it.
+func allocationResult(lines []client.Line) command.Result {
+	var encoded []byte
+	for _, l := range lines {
+		encoded = command.AppendLines(encoded, command.Line(l))
+	}
+	return command.Result{Value: string(encoded)}
 }

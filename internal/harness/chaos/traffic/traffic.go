@@ -42,9 +42,9 @@ type Config struct {
 	Seed     uint64
 	Rate     int // commands a second, roughly
 	IDWindow time.Duration
-	// Format10 says that the cluster was founded in that format or a later one.
-	Format10 bool
-	Began    time.Time // the zero of the history's clock
+	// Format10 and Format11 say that the cluster was founded in that format or a later one.
+	Format10, Format11 bool
+	Began              time.Time // the zero of the history's clock
 
 	Clients []*client.Client
 	Redis   func() []string // the addresses of the Redis ports
