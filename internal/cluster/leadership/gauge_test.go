@@ -8,6 +8,9 @@ import (
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
+// period is how often these tests observe a node.
+const period = 100 * time.Millisecond
+
 // group is nodes of one core each, which share a load at once in proportion to their capacities.
 type group struct {
 	now      time.Duration
@@ -141,5 +144,27 @@ func TestAHotKeyIsNotTheFaultOfItsNode(t *testing.T) {
 		if o := g.Observe(now, s); o.Level != 1 {
 			t.Fatalf("its level is %.2f after %v", o.Level, now)
 		}
+	}
+}
+
+func TestAPassingFaultCostsAMinuteAtMost(t *testing.T) {
+	g := newGroup(150, 100, 100, 100)
+	g.impaired[0] = true
+	g.run(time.Second)
+	g.impaired[0] = false
+	if g.run(time.Minute + 2*evidenceTime); g.led(0) != 50 {
+		t.Errorf("it leads %.0f", g.led(0))
+	}
+}
+
+func TestANodeThatIsSlowBeforeItLeadsAnythingLosesNoCapacity(t *testing.T) {
+	var g Gauge
+	s := Signs{Cores: 1}
+	s.Add(100, placement.AtEase, false)
+	s.Impaired = health.CPU
+	g.Observe(0, s)
+	s.Impaired = ""
+	if o := g.Observe(evidenceTime, s); o.Level != 1 || o.Slow != "" {
+		t.Errorf("its outcome is %+v", o)
 	}
 }

@@ -186,7 +186,7 @@ func (r *Range) storeDelta(meta *Meta, d *Delta) error {
 	r.dropTrimmed(b)
 	for t := range trees {
 		b.note(r.mergeInMemory(b, t))
-		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes)
+		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes / t.journalShares())
 	}
 	return b.commit()
 }
