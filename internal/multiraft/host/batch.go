@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -158,10 +157,7 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 		b.refuse(c, command.Overloaded, command.Storage)
 	case !b.abreast && h.awaitsNews(v.group), c.Deadline != 0 && b.now > c.Deadline:
 		b.refuse(c, command.Unavailable, command.NoCause)
-	case h.refusesCart(v.group, c):
-	case c.Commands[0].Op == command.StockLoad && v.group.Format() < formats.V11 && c.Commands[0].HasNegativeRow():
-		c.Reason = "a negative count needs format 11: run larch upgrade finalize"
-		c.Finish(command.Invalid)
+	case b.refusesNewCommand(v.group, c), h.refusesCart(c):
 	case isChore(c) && b.holdsForTurn(c):
 	case b.quota.Take(c):
 		c.AdmittedAt = b.now

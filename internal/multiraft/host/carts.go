@@ -88,18 +88,7 @@ func (a *applier) updateDriver() {
 }
 
 // refusesCart refuses a call that could give a cart more to do, if the driver cannot take it on.
-// It also refuses one that some of the range's replicas may not know.
-func (h *Host) refusesCart(g *group, c *command.Call) bool {
-	if c.Commands[0].Op == command.CartAbandon && g.Format() < formats.V10 {
-		c.Reason = "the range has yet to switch to format 10"
-		c.Finish(command.Invalid) // as a node of the last release does, so that nobody waits for an operator
-		return true
-	}
-	if c.Commands[0].Op == command.CartSource && g.Format() < formats.V11 {
-		c.Reason = "sourcing needs format 11; run larch upgrade finalize once every node has this build"
-		c.Finish(command.Invalid)
-		return true
-	}
+func (h *Host) refusesCart(c *command.Call) bool {
 	if first := &c.Commands[0]; first.Op.Cart() && first.Op.Writes() || first.Op == command.CartTend {
 		if status, cause := h.cfg.Carts.Admit(first); status != command.Done {
 			h.admission.Refuse(c, status, cause)

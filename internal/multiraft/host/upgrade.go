@@ -3,6 +3,7 @@ package host
 import (
 	"sync/atomic"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -29,6 +30,33 @@ func (a *applier) showFormat(v formats.Version) {
 	if v < formats.Version(h.wantedFormat.Load()) && !h.mayHaveOldRanges.Load() {
 		h.mayHaveOldRanges.Store(true)
 	}
+}
+
+// refusesNewCommand refuses a call that some of its range's replicas may not know.
+//
+// If only an operator can change that, the refusal is definite, so that nobody waits. The call is to be tried again if the
+// range is about to switch, or if it has yet to read its format, as the right half of a split may.
+func (b *batch) refusesNewCommand(g *group, c *command.Call) bool {
+	has, needs, reason := g.Format(), formats.V11, ""
+	switch first := &c.Commands[0]; {
+	case has >= formats.V11:
+		return false
+	case first.Op == command.CartAbandon && has < formats.V10:
+		needs, reason = formats.V10, "the range has yet to switch to format 10"
+	case first.Op == command.CartSource:
+		reason = "sourcing needs format 11; run larch upgrade finalize once every node has this build"
+	case first.Op == command.StockLoad && first.HasNegativeRow():
+		reason = "a negative count needs format 11: run larch upgrade finalize"
+	default:
+		return false
+	}
+	if has == 0 || formats.Version(b.host.wantedFormat.Load()) >= needs {
+		b.refuse(c, command.Unavailable, command.NoCause)
+	} else {
+		c.Reason = reason
+		c.Finish(command.Invalid)
+	}
+	return true
 }
 
 // UpgradeRanges has some of the ranges led here switch to their next version, on the way to the cluster's active one.
