@@ -43,3 +43,11 @@ func TestABadCommandOnACartIsToldWhatToMend(t *testing.T) {
 		t.Error("a name that is too long is taken")
 	}
 }
+
+// The last release reads a token, a stamp and flags after every op from Set on.
+func TestALaterReadIsEncodedLikeAWrite(t *testing.T) {
+	encode := func(op Op) []byte { return (&Request{Key: "k", Commands: []Command{{Op: op, N: 1}}}).Append(nil) }
+	if read, write := encode(CartScan), encode(Incr); len(read) != len(write) {
+		t.Errorf("a CartScan is encoded as %x, and a write as %x", read, write)
+	}
+}

@@ -44,13 +44,25 @@ func bit(present bool, b byte) byte {
 	return 0
 }
 
+// hasWriteFields reports whether q's encoding ends with a token, a stamp and flags. That of a later read has them too,
+// since the last release takes every op from Set on for a write. A node of that release can then refuse the read as
+// unknown. Otherwise it would drop the whole message as malformed, with all the other calls in it.
+func (q *Request) hasWriteFields() bool {
+	for i := range q.Commands {
+		if q.Commands[i].Op >= Set {
+			return true
+		}
+	}
+	return false
+}
+
 // Append encodes q.
 func (q *Request) Append(b []byte) []byte {
 	b = wire.Len(wire.Bytes(b, q.Key), len(q.Commands))
 	for i := range q.Commands {
 		b = q.Commands[i].Append(b)
 	}
-	if len(q.Commands) > 0 && q.Writes() {
+	if q.hasWriteFields() {
 		b = wire.Uint(wire.Fixed(b, q.Token.Sender), q.Token.Serial)
 		b = append(wire.Uint(b, q.Stamp), bit(q.Resent, isResent))
 	}
@@ -69,7 +81,7 @@ func (q *Request) Read(r *wire.Reader) {
 	for i := range q.Commands {
 		q.Commands[i].read(r)
 	}
-	if q.Writes() {
+	if q.hasWriteFields() {
 		q.Token = Token{Sender: r.Fixed(), Serial: r.Uint()}
 		q.Stamp = ticks.Tick(r.Uint())
 		flags := r.Byte()
