@@ -20,7 +20,7 @@ type Loader interface {
 }
 
 // Blocks go to a few places at once, for the reasons that package bulk gives.
-const loadSenders, loadPlaces, placeBlocks = 64, 4, 512
+const loadSenders, loadPlaces = 64, 4
 
 // Load gives each of this generator's keys its first count. Without it, the
 // ledger learns a key's count from the first answers about it.
@@ -66,12 +66,14 @@ func (b *Bench) loadBlocks(ctx context.Context) error {
 	})
 }
 
-// blocks cuts adjacent keys into blocks, and yields them in waves, each of which takes from several places in turn.
+// blocks cuts adjacent keys into blocks, and yields them from several places in turn. The places are as far apart as
+// they can be, because one core applies all of a range's entries, and a range may be a whole store.
 func (p partition) blocks() iter.Seq[partition] {
-	const rows, waveBlocks = client.MaxLoadRows, loadPlaces * placeBlocks
+	const rows, roundRows = client.MaxLoadRows, loadPlaces * client.MaxLoadRows
+	placeBlocks := (p.slots + roundRows - 1) / roundRows
 	return func(yield func(partition) bool) {
-		for i := int64(0); i/waveBlocks*waveBlocks*rows < p.slots; i++ {
-			from := (i/waveBlocks*waveBlocks + i%loadPlaces*placeBlocks + i%waveBlocks/loadPlaces) * rows
+		for i := range placeBlocks * loadPlaces {
+			from := (i%loadPlaces*placeBlocks + i/loadPlaces) * rows
 			if from < p.slots && !yield(partition{first: p.key(from), stride: 1, slots: min(rows, p.slots-from)}) {
 				return
 			}
