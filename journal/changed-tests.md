@@ -586,13 +586,21 @@ A fourth review checked those two, and tightened both. Nobody has checked its ti
 | `TestLarchmontIsLoadedOnceAndCheckedInEveryRun` | It drops `--split-stores`, since the default does that. |
 | `TestStatusWarnsBeforeIDsOutgrowTheDiskAndAShorterWindowFreesAFullOne` | It waited for any warning, and now for the one about ids, since the history's comes first. |
 | `TestAPacerSavesNothingUp` | Deleted with the pacer. `TestBytesAreLimitedAndNoneAreSavedUp` holds the same rule for chores. |
-| `TestRoundTripsDoNotKeepADistantVoterBehindForAMinute` | It passed only because chunks grew. `TestDistanceCostsATransferOnlyAFewRoundTrips` replaces it, with 70 ms and a limit of 3 s. |
-| `TestDeletionsAreSpacedOutOnlyWhileThereIsRoomToSpare` | Deleted with its mechanism. `TestDeletionsAreSpacedOutOnlyBesideALogThatIsSyncing` replaces it. A disk that is short of room now pauses too, for 10 ms a file. |
 | `TestCallersDoNotQueueBehindARouterThatIsHeldUp` | It also starts a release, which must get through. |
-| `TestTheOldestIDsKeepTheirFiltersOnlyAsFarAsMemoryAllows` | Filters are folded before they are dropped, so it demands 20 to 83 reads where it demanded 250 to 750. |
-| `TestALargeRunIsJournalledInPieces`, `TestARunThatLacksAPieceIsNotLoaded`, statedb's `stocked` | The set-up keeps large saves out of segments, or flushes once more. No assertion changed. |
 | `TestANodeThatIsSlowOnlyWhileItLeadsIsTriedLessAndLessOften` | It tested probation, which is gone. Its replacement allows one withdrawal, where it allowed five. |
 | `TestAStoppingLeaderAwaitsItsTurnOnlyWhileItIsBusy` | Deleted. The turns moved to the rebalancer, whose three tests of the handover replace it. |
 | `TestAPlannedStopOfABusyNodeRefusesNothing` | It was expected to fail at 80% of three nodes' capacity, which two cannot carry. It must now pass at 60%. The known issue stays until real nodes show the same. |
 | The new tests of coming to rest | **Loosened** after they failed on other seeds: 6 elections in the second minute, and not none; a share within 0.08, and not 0.05. |
 | The new audit of survival | **Loosened** after three seeds failed: it passes over a move that was planned before its leader knew the regions. |
+
+An independent review judged those of storage. It also ran mixed clusters with 1b15e70e, rollbacks, and the folders and backups of each release, and found no fault.
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `TestRoundTripsDoNotKeepADistantVoterBehindForAMinute` | Deleted. It charged a round trip to each chunk, and passed because chunks grew. Chunks now have one size and travel in a window. `TestDistanceCostsATransferOnlyAFewRoundTrips` replaces it. | Stricter: 3 s and not a minute, and the checksums must agree. Tried, with a window of one chunk. |
+| `TestThePaceDoesNotKeepAVoterBehindForAMinute` | Moved to `large_test.go`. Its rate now comes from the budget for chores. | As strict: the body and the limits are the same. Tried, likewise. |
+| `TestDeletionsAreSpacedOutOnlyWhileThereIsRoomToSpare` | Deleted with `pacedFS`. `TestDeletionsAreSpacedOutOnlyBesideALogThatIsSyncing` replaces it. | Stricter about the pause, which must be exactly 10 ms. The other half is gone with its rule: a disk that is short of room now pauses too while its log syncs, and deletes at up to 400 MiB a second. A log that waits for room does not sync, so it ends the pauses within 100 ms. Accepted. |
+| The fixture `stocked` of `statedb/faults_test.go` | It flushes once more, so that its second load has a segment of its own. | As strict. Without the flush only the case "a pass" fails, at its own check that a pass ran: the tree has been merged whole, with no garbage left. No check of the state is hidden. |
+| `TestALargeRunIsJournalledInPieces`, `TestARunThatLacksAPieceIsNotLoaded` | They leave no room for segments, which now take saves of several pieces. | As strict about pieces. The first was tried. `TestASaveOfSeveralPiecesGoesToASegmentWhole` covers the new path, and the review added `TestLargeSavesSurvivePowerCutsWhileRoomComesAndGoes` for the two together. |
+| `TestTheOldestIDsKeepTheirFiltersOnlyAsFarAsMemoryAllows` | Filters are folded before they are dropped. | Stricter: with ample memory it allows 20 reads in a thousand and not 50, with 140 KiB 83 and not 750, and it has one more case. |
+| `TestAFinderAgreesWithAMapWhereverThePagesAre` | Unchanged, but a search now tests its filters eight levels at a time. | It has at most six runs, and passed with two bugs put into the later levels. The review added `TestADeepTreeAgreesWithAMapHoweverMuchOfItIsInMemory`, which fails with either. |
