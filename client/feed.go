@@ -49,7 +49,8 @@ func (c *Client) StockHistory(ctx context.Context, key string, after int64, limi
 // no bound. Each change is either shown by any read that begins after FeedStart has returned, or given by the cursor.
 // A few are both. The cluster keeps nothing for a cursor, and any of its clients can read from one.
 func (c *Client) FeedStart(ctx context.Context, start, end string) (cursor string, err error) {
-	_, next, err := c.readFeed(ctx, command.Cursor{Span: keyspace.Span{Start: start, End: end}}, 0, 0)
+	unstarted := command.Cursor{Span: keyspace.Span{Start: start, End: end}}
+	_, next, err := c.readFeed(ctx, unstarted, command.FeedFilter{}, 0, 0)
 	if err != nil {
 		return "", err
 	}
@@ -64,11 +65,34 @@ func (c *Client) FeedStart(ctx context.Context, start, end string) (cursor strin
 func (c *Client) FeedRead(
 	ctx context.Context, cursor string, limit int, wait time.Duration,
 ) (next string, events []Event, err error) {
+	return c.readEvents(ctx, cursor, command.FeedFilter{}, limit, wait)
+}
+
+// FeedCrossings is a FeedRead of only those events that take OnHand - Held from above level to at most level, or back.
+// So a level of 0 gives "sold out" and "back in stock". The cursor moves past the other events: keep the one that is
+// returned, even if there are none.
+func (c *Client) FeedCrossings(
+	ctx context.Context, cursor string, level int64, limit int, wait time.Duration,
+) (next string, events []Event, err error) {
+	filter, err := command.Crosses(level)
+	if err != nil {
+		return cursor, nil, invalidFeedRead(err)
+	}
+	return c.readEvents(ctx, cursor, filter, limit, wait)
+}
+
+func invalidFeedRead(problem error) error {
+	return &Error{Op: opNames[command.FeedSweep], Err: ErrInvalid, detail: problem.Error()}
+}
+
+func (c *Client) readEvents(
+	ctx context.Context, cursor string, filter command.FeedFilter, limit int, wait time.Duration,
+) (next string, events []Event, err error) {
 	from, err := command.ParseCursor(cursor)
 	if err != nil {
-		return cursor, nil, &Error{Op: opNames[command.FeedSweep], Err: ErrInvalid, detail: err.Error()}
+		return cursor, nil, invalidFeedRead(err)
 	}
-	res, to, err := c.readFeed(ctx, from, limit, wait)
+	res, to, err := c.readFeed(ctx, from, filter, limit, wait)
 	if err != nil {
 		return cursor, nil, err
 	}
@@ -79,10 +103,10 @@ func (c *Client) FeedRead(
 }
 
 func (c *Client) readFeed(
-	ctx context.Context, from command.Cursor, limit int, wait time.Duration,
+	ctx context.Context, from command.Cursor, filter command.FeedFilter, limit int, wait time.Duration,
 ) (command.Result, command.Cursor, error) {
 	return router.AwaitEvents(from, wait, ctx.Done(), func(cursor command.Cursor) (command.Result, error) {
-		call := &command.Call{Request: cursor.Request(command.FeedSweep, int64(cmp.Or(limit, command.DefaultFeedLimit)))}
+		call := &command.Call{Request: cursor.FeedRequest(int64(cmp.Or(limit, command.DefaultFeedLimit)), filter)}
 		timeout, deadline := c.timeFor(ctx)
 		if call.Deadline = deadline; deadline == 0 { // a context's time is for the wait, and too long for one page
 			call.Timeout = timeout

@@ -206,7 +206,7 @@ func (x Cart_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Cart_State.Descriptor instead.
 func (Cart_State) EnumDescriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{20, 0}
+	return file_larch_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type KeyRequest struct {
@@ -931,6 +931,76 @@ func (x *FeedReadRequest) GetWaitMs() int64 {
 	return 0
 }
 
+// The cursor, the limit and the wait are those of a FeedReadRequest.
+type FeedCrossingsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit  int64                  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	WaitMs int64                  `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Zero gives "sold out" and "back in stock". It must not be negative.
+	Level         int64 `protobuf:"varint,4,opt,name=level,proto3" json:"level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedCrossingsRequest) Reset() {
+	*x = FeedCrossingsRequest{}
+	mi := &file_larch_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedCrossingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedCrossingsRequest) ProtoMessage() {}
+
+func (x *FeedCrossingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedCrossingsRequest.ProtoReflect.Descriptor instead.
+func (*FeedCrossingsRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FeedCrossingsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FeedCrossingsRequest) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *FeedCrossingsRequest) GetWaitMs() int64 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *FeedCrossingsRequest) GetLevel() int64 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
 type FeedReadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -941,7 +1011,7 @@ type FeedReadResponse struct {
 
 func (x *FeedReadResponse) Reset() {
 	*x = FeedReadResponse{}
-	mi := &file_larch_proto_msgTypes[13]
+	mi := &file_larch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1023,7 @@ func (x *FeedReadResponse) String() string {
 func (*FeedReadResponse) ProtoMessage() {}
 
 func (x *FeedReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[13]
+	mi := &file_larch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1036,7 @@ func (x *FeedReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedReadResponse.ProtoReflect.Descriptor instead.
 func (*FeedReadResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{13}
+	return file_larch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FeedReadResponse) GetCursor() string {
@@ -995,7 +1065,7 @@ type Line struct {
 
 func (x *Line) Reset() {
 	*x = Line{}
-	mi := &file_larch_proto_msgTypes[14]
+	mi := &file_larch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1077,7 @@ func (x *Line) String() string {
 func (*Line) ProtoMessage() {}
 
 func (x *Line) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[14]
+	mi := &file_larch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1090,7 @@ func (x *Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Line.ProtoReflect.Descriptor instead.
 func (*Line) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{14}
+	return file_larch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Line) GetKey() []byte {
@@ -1047,7 +1117,7 @@ type StockAdjustRequest struct {
 
 func (x *StockAdjustRequest) Reset() {
 	*x = StockAdjustRequest{}
-	mi := &file_larch_proto_msgTypes[15]
+	mi := &file_larch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1129,7 @@ func (x *StockAdjustRequest) String() string {
 func (*StockAdjustRequest) ProtoMessage() {}
 
 func (x *StockAdjustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[15]
+	mi := &file_larch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1142,7 @@ func (x *StockAdjustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAdjustRequest.ProtoReflect.Descriptor instead.
 func (*StockAdjustRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{15}
+	return file_larch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StockAdjustRequest) GetName() []byte {
@@ -1098,7 +1168,7 @@ type CartRequest struct {
 
 func (x *CartRequest) Reset() {
 	*x = CartRequest{}
-	mi := &file_larch_proto_msgTypes[16]
+	mi := &file_larch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1180,7 @@ func (x *CartRequest) String() string {
 func (*CartRequest) ProtoMessage() {}
 
 func (x *CartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[16]
+	mi := &file_larch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1193,7 @@ func (x *CartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartRequest.ProtoReflect.Descriptor instead.
 func (*CartRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{16}
+	return file_larch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CartRequest) GetCart() []byte {
@@ -1146,7 +1216,7 @@ type CartReserveRequest struct {
 
 func (x *CartReserveRequest) Reset() {
 	*x = CartReserveRequest{}
-	mi := &file_larch_proto_msgTypes[17]
+	mi := &file_larch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1228,7 @@ func (x *CartReserveRequest) String() string {
 func (*CartReserveRequest) ProtoMessage() {}
 
 func (x *CartReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[17]
+	mi := &file_larch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1241,7 @@ func (x *CartReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartReserveRequest.ProtoReflect.Descriptor instead.
 func (*CartReserveRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{17}
+	return file_larch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CartReserveRequest) GetCart() []byte {
@@ -1212,7 +1282,7 @@ type CartExtendRequest struct {
 
 func (x *CartExtendRequest) Reset() {
 	*x = CartExtendRequest{}
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1294,7 @@ func (x *CartExtendRequest) String() string {
 func (*CartExtendRequest) ProtoMessage() {}
 
 func (x *CartExtendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1307,7 @@ func (x *CartExtendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartExtendRequest.ProtoReflect.Descriptor instead.
 func (*CartExtendRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{18}
+	return file_larch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CartExtendRequest) GetCart() []byte {
@@ -1265,7 +1335,7 @@ type CartSaleRequest struct {
 
 func (x *CartSaleRequest) Reset() {
 	*x = CartSaleRequest{}
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1347,7 @@ func (x *CartSaleRequest) String() string {
 func (*CartSaleRequest) ProtoMessage() {}
 
 func (x *CartSaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1360,7 @@ func (x *CartSaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartSaleRequest.ProtoReflect.Descriptor instead.
 func (*CartSaleRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{19}
+	return file_larch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CartSaleRequest) GetCart() []byte {
@@ -1330,7 +1400,7 @@ type Cart struct {
 
 func (x *Cart) Reset() {
 	*x = Cart{}
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1412,7 @@ func (x *Cart) String() string {
 func (*Cart) ProtoMessage() {}
 
 func (x *Cart) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1425,7 @@ func (x *Cart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cart.ProtoReflect.Descriptor instead.
 func (*Cart) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{20}
+	return file_larch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Cart) GetState() Cart_State {
@@ -1406,7 +1476,7 @@ type StockAddRequest struct {
 
 func (x *StockAddRequest) Reset() {
 	*x = StockAddRequest{}
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1488,7 @@ func (x *StockAddRequest) String() string {
 func (*StockAddRequest) ProtoMessage() {}
 
 func (x *StockAddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1501,7 @@ func (x *StockAddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAddRequest.ProtoReflect.Descriptor instead.
 func (*StockAddRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{21}
+	return file_larch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StockAddRequest) GetKey() []byte {
@@ -1471,7 +1541,7 @@ type StockAddResponse struct {
 
 func (x *StockAddResponse) Reset() {
 	*x = StockAddResponse{}
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1553,7 @@ func (x *StockAddResponse) String() string {
 func (*StockAddResponse) ProtoMessage() {}
 
 func (x *StockAddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1566,7 @@ func (x *StockAddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAddResponse.ProtoReflect.Descriptor instead.
 func (*StockAddResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{22}
+	return file_larch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StockAddResponse) GetOnHand() int64 {
@@ -1522,7 +1592,7 @@ type StockSetRequest struct {
 
 func (x *StockSetRequest) Reset() {
 	*x = StockSetRequest{}
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1604,7 @@ func (x *StockSetRequest) String() string {
 func (*StockSetRequest) ProtoMessage() {}
 
 func (x *StockSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1617,7 @@ func (x *StockSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockSetRequest.ProtoReflect.Descriptor instead.
 func (*StockSetRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{23}
+	return file_larch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StockSetRequest) GetKey() []byte {
@@ -1595,7 +1665,7 @@ type StockDeleteRequest struct {
 
 func (x *StockDeleteRequest) Reset() {
 	*x = StockDeleteRequest{}
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1677,7 @@ func (x *StockDeleteRequest) String() string {
 func (*StockDeleteRequest) ProtoMessage() {}
 
 func (x *StockDeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1690,7 @@ func (x *StockDeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockDeleteRequest.ProtoReflect.Descriptor instead.
 func (*StockDeleteRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{24}
+	return file_larch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StockDeleteRequest) GetKey() []byte {
@@ -1649,7 +1719,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1661,7 +1731,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1674,7 +1744,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{25}
+	return file_larch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReserveRequest) GetKey() []byte {
@@ -1715,7 +1785,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_larch_proto_msgTypes[26]
+	mi := &file_larch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1797,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[26]
+	mi := &file_larch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1810,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{26}
+	return file_larch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReserveResponse) GetAvailable() int64 {
@@ -1761,7 +1831,7 @@ type ExtendRequest struct {
 
 func (x *ExtendRequest) Reset() {
 	*x = ExtendRequest{}
-	mi := &file_larch_proto_msgTypes[27]
+	mi := &file_larch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1843,7 @@ func (x *ExtendRequest) String() string {
 func (*ExtendRequest) ProtoMessage() {}
 
 func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[27]
+	mi := &file_larch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1856,7 @@ func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRequest.ProtoReflect.Descriptor instead.
 func (*ExtendRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{27}
+	return file_larch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExtendRequest) GetKey() []byte {
@@ -1820,7 +1890,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_larch_proto_msgTypes[28]
+	mi := &file_larch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1902,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[28]
+	mi := &file_larch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1915,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{28}
+	return file_larch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HoldRequest) GetKey() []byte {
@@ -1875,7 +1945,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_larch_proto_msgTypes[29]
+	mi := &file_larch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1957,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[29]
+	mi := &file_larch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1970,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{29}
+	return file_larch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HoldsRequest) GetKey() []byte {
@@ -1935,7 +2005,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_larch_proto_msgTypes[30]
+	mi := &file_larch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2017,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[30]
+	mi := &file_larch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2030,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{30}
+	return file_larch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HoldsResponse) GetHolds() []*Hold {
@@ -1989,7 +2059,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_larch_proto_msgTypes[31]
+	mi := &file_larch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2071,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[31]
+	mi := &file_larch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2084,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{31}
+	return file_larch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Hold) GetHold() []byte {
@@ -2048,7 +2118,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_larch_proto_msgTypes[32]
+	mi := &file_larch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2130,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[32]
+	mi := &file_larch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2143,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{32}
+	return file_larch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -2099,7 +2169,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_larch_proto_msgTypes[33]
+	mi := &file_larch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2181,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[33]
+	mi := &file_larch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2194,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{33}
+	return file_larch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FoundResponse) GetFound() bool {
@@ -2149,7 +2219,7 @@ type SetRequest struct {
 
 func (x *SetRequest) Reset() {
 	*x = SetRequest{}
-	mi := &file_larch_proto_msgTypes[34]
+	mi := &file_larch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2231,7 @@ func (x *SetRequest) String() string {
 func (*SetRequest) ProtoMessage() {}
 
 func (x *SetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[34]
+	mi := &file_larch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2244,7 @@ func (x *SetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRequest.ProtoReflect.Descriptor instead.
 func (*SetRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{34}
+	return file_larch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetRequest) GetKey() []byte {
@@ -2243,7 +2313,7 @@ type SetResponse struct {
 
 func (x *SetResponse) Reset() {
 	*x = SetResponse{}
-	mi := &file_larch_proto_msgTypes[35]
+	mi := &file_larch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2325,7 @@ func (x *SetResponse) String() string {
 func (*SetResponse) ProtoMessage() {}
 
 func (x *SetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[35]
+	mi := &file_larch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2338,7 @@ func (x *SetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetResponse.ProtoReflect.Descriptor instead.
 func (*SetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{35}
+	return file_larch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetResponse) GetStored() bool {
@@ -2288,7 +2358,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_larch_proto_msgTypes[36]
+	mi := &file_larch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2370,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[36]
+	mi := &file_larch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2383,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{36}
+	return file_larch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -2339,7 +2409,7 @@ type IncrementResponse struct {
 
 func (x *IncrementResponse) Reset() {
 	*x = IncrementResponse{}
-	mi := &file_larch_proto_msgTypes[37]
+	mi := &file_larch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2421,7 @@ func (x *IncrementResponse) String() string {
 func (*IncrementResponse) ProtoMessage() {}
 
 func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[37]
+	mi := &file_larch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2434,7 @@ func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementResponse.ProtoReflect.Descriptor instead.
 func (*IncrementResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{37}
+	return file_larch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *IncrementResponse) GetValue() int64 {
@@ -2387,7 +2457,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_larch_proto_msgTypes[38]
+	mi := &file_larch_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2469,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[38]
+	mi := &file_larch_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2482,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{38}
+	return file_larch_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ScanRequest) GetStart() []byte {
@@ -2447,7 +2517,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_larch_proto_msgTypes[39]
+	mi := &file_larch_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2529,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[39]
+	mi := &file_larch_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2542,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{39}
+	return file_larch_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -2503,7 +2573,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_larch_proto_msgTypes[40]
+	mi := &file_larch_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2585,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[40]
+	mi := &file_larch_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2598,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{40}
+	return file_larch_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2589,7 +2659,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_larch_proto_msgTypes[41]
+	mi := &file_larch_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2671,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[41]
+	mi := &file_larch_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2684,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{41}
+	return file_larch_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CutRequest) GetStart() []byte {
@@ -2645,7 +2715,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_larch_proto_msgTypes[42]
+	mi := &file_larch_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2727,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[42]
+	mi := &file_larch_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2740,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{42}
+	return file_larch_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CutResponse) GetCursor() string {
@@ -2705,7 +2775,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_larch_proto_msgTypes[43]
+	mi := &file_larch_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2787,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[43]
+	mi := &file_larch_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2800,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{43}
+	return file_larch_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Settlement) GetKey() []byte {
@@ -2766,7 +2836,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_larch_proto_msgTypes[44]
+	mi := &file_larch_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2848,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[44]
+	mi := &file_larch_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2861,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{44}
+	return file_larch_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TopologyRequest) GetSince() uint64 {
@@ -2830,7 +2900,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_larch_proto_msgTypes[45]
+	mi := &file_larch_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2912,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[45]
+	mi := &file_larch_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2925,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{45}
+	return file_larch_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TopologyResponse) GetNodes() []*Node {
@@ -2930,7 +3000,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_larch_proto_msgTypes[46]
+	mi := &file_larch_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3012,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[46]
+	mi := &file_larch_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3025,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{46}
+	return file_larch_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Node) GetId() uint32 {
@@ -3009,7 +3079,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_larch_proto_msgTypes[47]
+	mi := &file_larch_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3091,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[47]
+	mi := &file_larch_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3104,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{47}
+	return file_larch_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Range) GetId() uint64 {
@@ -3145,7 +3215,12 @@ const file_larch_proto_rawDesc = "" +
 	"\x0fFeedReadRequest\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\x03R\x06waitMs\"S\n" +
+	"\await_ms\x18\x03 \x01(\x03R\x06waitMs\"s\n" +
+	"\x14FeedCrossingsRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\x03R\x06waitMs\x12\x14\n" +
+	"\x05level\x18\x04 \x01(\x03R\x05level\"S\n" +
 	"\x10FeedReadResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12'\n" +
 	"\x06events\x18\x02 \x03(\v2\x0f.larch.v1.EventR\x06events\"4\n" +
@@ -3297,7 +3372,7 @@ const file_larch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters2\xc7\r\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters2\x94\x0e\n" +
 	"\x05Larch\x121\n" +
 	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12E\n" +
 	"\fStockGetMany\x12\x15.larch.v1.KeysRequest\x1a\x1e.larch.v1.StockGetManyResponse\x12J\n" +
@@ -3313,7 +3388,8 @@ const file_larch_proto_rawDesc = "" +
 	"\x05Holds\x12\x16.larch.v1.HoldsRequest\x1a\x17.larch.v1.HoldsResponse\x12M\n" +
 	"\fStockHistory\x12\x1d.larch.v1.StockHistoryRequest\x1a\x1e.larch.v1.StockHistoryResponse\x12D\n" +
 	"\tFeedStart\x12\x1a.larch.v1.FeedStartRequest\x1a\x1b.larch.v1.FeedStartResponse\x12A\n" +
-	"\bFeedRead\x12\x19.larch.v1.FeedReadRequest\x1a\x1a.larch.v1.FeedReadResponse\x12;\n" +
+	"\bFeedRead\x12\x19.larch.v1.FeedReadRequest\x1a\x1a.larch.v1.FeedReadResponse\x12K\n" +
+	"\rFeedCrossings\x12\x1e.larch.v1.FeedCrossingsRequest\x1a\x1a.larch.v1.FeedReadResponse\x12;\n" +
 	"\vCartReserve\x12\x1c.larch.v1.CartReserveRequest\x1a\x0e.larch.v1.Done\x129\n" +
 	"\n" +
 	"CartExtend\x12\x1b.larch.v1.CartExtendRequest\x1a\x0e.larch.v1.Done\x127\n" +
@@ -3344,7 +3420,7 @@ func file_larch_proto_rawDescGZIP() []byte {
 }
 
 var file_larch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_larch_proto_goTypes = []any{
 	(StockStatusResponse_Status)(0), // 0: larch.v1.StockStatusResponse.Status
 	(Event_Kind)(0),                 // 1: larch.v1.Event.Kind
@@ -3362,41 +3438,42 @@ var file_larch_proto_goTypes = []any{
 	(*FeedStartRequest)(nil),        // 13: larch.v1.FeedStartRequest
 	(*FeedStartResponse)(nil),       // 14: larch.v1.FeedStartResponse
 	(*FeedReadRequest)(nil),         // 15: larch.v1.FeedReadRequest
-	(*FeedReadResponse)(nil),        // 16: larch.v1.FeedReadResponse
-	(*Line)(nil),                    // 17: larch.v1.Line
-	(*StockAdjustRequest)(nil),      // 18: larch.v1.StockAdjustRequest
-	(*CartRequest)(nil),             // 19: larch.v1.CartRequest
-	(*CartReserveRequest)(nil),      // 20: larch.v1.CartReserveRequest
-	(*CartExtendRequest)(nil),       // 21: larch.v1.CartExtendRequest
-	(*CartSaleRequest)(nil),         // 22: larch.v1.CartSaleRequest
-	(*Cart)(nil),                    // 23: larch.v1.Cart
-	(*StockAddRequest)(nil),         // 24: larch.v1.StockAddRequest
-	(*StockAddResponse)(nil),        // 25: larch.v1.StockAddResponse
-	(*StockSetRequest)(nil),         // 26: larch.v1.StockSetRequest
-	(*StockDeleteRequest)(nil),      // 27: larch.v1.StockDeleteRequest
-	(*ReserveRequest)(nil),          // 28: larch.v1.ReserveRequest
-	(*ReserveResponse)(nil),         // 29: larch.v1.ReserveResponse
-	(*ExtendRequest)(nil),           // 30: larch.v1.ExtendRequest
-	(*HoldRequest)(nil),             // 31: larch.v1.HoldRequest
-	(*HoldsRequest)(nil),            // 32: larch.v1.HoldsRequest
-	(*HoldsResponse)(nil),           // 33: larch.v1.HoldsResponse
-	(*Hold)(nil),                    // 34: larch.v1.Hold
-	(*GetResponse)(nil),             // 35: larch.v1.GetResponse
-	(*FoundResponse)(nil),           // 36: larch.v1.FoundResponse
-	(*SetRequest)(nil),              // 37: larch.v1.SetRequest
-	(*SetResponse)(nil),             // 38: larch.v1.SetResponse
-	(*IncrementRequest)(nil),        // 39: larch.v1.IncrementRequest
-	(*IncrementResponse)(nil),       // 40: larch.v1.IncrementResponse
-	(*ScanRequest)(nil),             // 41: larch.v1.ScanRequest
-	(*ScanResponse)(nil),            // 42: larch.v1.ScanResponse
-	(*Row)(nil),                     // 43: larch.v1.Row
-	(*CutRequest)(nil),              // 44: larch.v1.CutRequest
-	(*CutResponse)(nil),             // 45: larch.v1.CutResponse
-	(*Settlement)(nil),              // 46: larch.v1.Settlement
-	(*TopologyRequest)(nil),         // 47: larch.v1.TopologyRequest
-	(*TopologyResponse)(nil),        // 48: larch.v1.TopologyResponse
-	(*Node)(nil),                    // 49: larch.v1.Node
-	(*Range)(nil),                   // 50: larch.v1.Range
+	(*FeedCrossingsRequest)(nil),    // 16: larch.v1.FeedCrossingsRequest
+	(*FeedReadResponse)(nil),        // 17: larch.v1.FeedReadResponse
+	(*Line)(nil),                    // 18: larch.v1.Line
+	(*StockAdjustRequest)(nil),      // 19: larch.v1.StockAdjustRequest
+	(*CartRequest)(nil),             // 20: larch.v1.CartRequest
+	(*CartReserveRequest)(nil),      // 21: larch.v1.CartReserveRequest
+	(*CartExtendRequest)(nil),       // 22: larch.v1.CartExtendRequest
+	(*CartSaleRequest)(nil),         // 23: larch.v1.CartSaleRequest
+	(*Cart)(nil),                    // 24: larch.v1.Cart
+	(*StockAddRequest)(nil),         // 25: larch.v1.StockAddRequest
+	(*StockAddResponse)(nil),        // 26: larch.v1.StockAddResponse
+	(*StockSetRequest)(nil),         // 27: larch.v1.StockSetRequest
+	(*StockDeleteRequest)(nil),      // 28: larch.v1.StockDeleteRequest
+	(*ReserveRequest)(nil),          // 29: larch.v1.ReserveRequest
+	(*ReserveResponse)(nil),         // 30: larch.v1.ReserveResponse
+	(*ExtendRequest)(nil),           // 31: larch.v1.ExtendRequest
+	(*HoldRequest)(nil),             // 32: larch.v1.HoldRequest
+	(*HoldsRequest)(nil),            // 33: larch.v1.HoldsRequest
+	(*HoldsResponse)(nil),           // 34: larch.v1.HoldsResponse
+	(*Hold)(nil),                    // 35: larch.v1.Hold
+	(*GetResponse)(nil),             // 36: larch.v1.GetResponse
+	(*FoundResponse)(nil),           // 37: larch.v1.FoundResponse
+	(*SetRequest)(nil),              // 38: larch.v1.SetRequest
+	(*SetResponse)(nil),             // 39: larch.v1.SetResponse
+	(*IncrementRequest)(nil),        // 40: larch.v1.IncrementRequest
+	(*IncrementResponse)(nil),       // 41: larch.v1.IncrementResponse
+	(*ScanRequest)(nil),             // 42: larch.v1.ScanRequest
+	(*ScanResponse)(nil),            // 43: larch.v1.ScanResponse
+	(*Row)(nil),                     // 44: larch.v1.Row
+	(*CutRequest)(nil),              // 45: larch.v1.CutRequest
+	(*CutResponse)(nil),             // 46: larch.v1.CutResponse
+	(*Settlement)(nil),              // 47: larch.v1.Settlement
+	(*TopologyRequest)(nil),         // 48: larch.v1.TopologyRequest
+	(*TopologyResponse)(nil),        // 49: larch.v1.TopologyResponse
+	(*Node)(nil),                    // 50: larch.v1.Node
+	(*Range)(nil),                   // 51: larch.v1.Range
 }
 var file_larch_proto_depIdxs = []int32{
 	5,  // 0: larch.v1.StockGetManyResponse.stocks:type_name -> larch.v1.Stock
@@ -3404,77 +3481,79 @@ var file_larch_proto_depIdxs = []int32{
 	1,  // 2: larch.v1.Event.kind:type_name -> larch.v1.Event.Kind
 	10, // 3: larch.v1.StockHistoryResponse.events:type_name -> larch.v1.Event
 	10, // 4: larch.v1.FeedReadResponse.events:type_name -> larch.v1.Event
-	17, // 5: larch.v1.StockAdjustRequest.lines:type_name -> larch.v1.Line
-	17, // 6: larch.v1.CartReserveRequest.lines:type_name -> larch.v1.Line
-	17, // 7: larch.v1.CartSaleRequest.lines:type_name -> larch.v1.Line
+	18, // 5: larch.v1.StockAdjustRequest.lines:type_name -> larch.v1.Line
+	18, // 6: larch.v1.CartReserveRequest.lines:type_name -> larch.v1.Line
+	18, // 7: larch.v1.CartSaleRequest.lines:type_name -> larch.v1.Line
 	2,  // 8: larch.v1.Cart.state:type_name -> larch.v1.Cart.State
-	17, // 9: larch.v1.Cart.lines:type_name -> larch.v1.Line
-	34, // 10: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
-	43, // 11: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
+	18, // 9: larch.v1.Cart.lines:type_name -> larch.v1.Line
+	35, // 10: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
+	44, // 11: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
 	5,  // 12: larch.v1.Row.stock:type_name -> larch.v1.Stock
-	46, // 13: larch.v1.CutResponse.settlements:type_name -> larch.v1.Settlement
-	49, // 14: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
-	50, // 15: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
+	47, // 13: larch.v1.CutResponse.settlements:type_name -> larch.v1.Settlement
+	50, // 14: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
+	51, // 15: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
 	3,  // 16: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
 	6,  // 17: larch.v1.Larch.StockGetMany:input_type -> larch.v1.KeysRequest
 	8,  // 18: larch.v1.Larch.StockStatus:input_type -> larch.v1.StockStatusRequest
-	18, // 19: larch.v1.Larch.StockAdjust:input_type -> larch.v1.StockAdjustRequest
-	24, // 20: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
-	26, // 21: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
-	27, // 22: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
-	28, // 23: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
-	30, // 24: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
-	31, // 25: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
-	31, // 26: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
-	32, // 27: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
+	19, // 19: larch.v1.Larch.StockAdjust:input_type -> larch.v1.StockAdjustRequest
+	25, // 20: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
+	27, // 21: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
+	28, // 22: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
+	29, // 23: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
+	31, // 24: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
+	32, // 25: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
+	32, // 26: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
+	33, // 27: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
 	11, // 28: larch.v1.Larch.StockHistory:input_type -> larch.v1.StockHistoryRequest
 	13, // 29: larch.v1.Larch.FeedStart:input_type -> larch.v1.FeedStartRequest
 	15, // 30: larch.v1.Larch.FeedRead:input_type -> larch.v1.FeedReadRequest
-	20, // 31: larch.v1.Larch.CartReserve:input_type -> larch.v1.CartReserveRequest
-	21, // 32: larch.v1.Larch.CartExtend:input_type -> larch.v1.CartExtendRequest
-	22, // 33: larch.v1.Larch.CartCommit:input_type -> larch.v1.CartSaleRequest
-	22, // 34: larch.v1.Larch.CartSell:input_type -> larch.v1.CartSaleRequest
-	19, // 35: larch.v1.Larch.CartRelease:input_type -> larch.v1.CartRequest
-	19, // 36: larch.v1.Larch.CartGet:input_type -> larch.v1.CartRequest
-	3,  // 37: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
-	3,  // 38: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
-	37, // 39: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
-	3,  // 40: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
-	39, // 41: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
-	41, // 42: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
-	47, // 43: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
-	44, // 44: larch.v1.Larch.Cut:input_type -> larch.v1.CutRequest
-	5,  // 45: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
-	7,  // 46: larch.v1.Larch.StockGetMany:output_type -> larch.v1.StockGetManyResponse
-	9,  // 47: larch.v1.Larch.StockStatus:output_type -> larch.v1.StockStatusResponse
-	4,  // 48: larch.v1.Larch.StockAdjust:output_type -> larch.v1.Done
-	25, // 49: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
-	4,  // 50: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
-	4,  // 51: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
-	29, // 52: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
-	4,  // 53: larch.v1.Larch.Extend:output_type -> larch.v1.Done
-	4,  // 54: larch.v1.Larch.Commit:output_type -> larch.v1.Done
-	4,  // 55: larch.v1.Larch.Release:output_type -> larch.v1.Done
-	33, // 56: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
-	12, // 57: larch.v1.Larch.StockHistory:output_type -> larch.v1.StockHistoryResponse
-	14, // 58: larch.v1.Larch.FeedStart:output_type -> larch.v1.FeedStartResponse
-	16, // 59: larch.v1.Larch.FeedRead:output_type -> larch.v1.FeedReadResponse
-	4,  // 60: larch.v1.Larch.CartReserve:output_type -> larch.v1.Done
-	4,  // 61: larch.v1.Larch.CartExtend:output_type -> larch.v1.Done
-	4,  // 62: larch.v1.Larch.CartCommit:output_type -> larch.v1.Done
-	4,  // 63: larch.v1.Larch.CartSell:output_type -> larch.v1.Done
-	4,  // 64: larch.v1.Larch.CartRelease:output_type -> larch.v1.Done
-	23, // 65: larch.v1.Larch.CartGet:output_type -> larch.v1.Cart
-	35, // 66: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
-	36, // 67: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
-	38, // 68: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
-	36, // 69: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
-	40, // 70: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
-	42, // 71: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
-	48, // 72: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
-	45, // 73: larch.v1.Larch.Cut:output_type -> larch.v1.CutResponse
-	45, // [45:74] is the sub-list for method output_type
-	16, // [16:45] is the sub-list for method input_type
+	16, // 31: larch.v1.Larch.FeedCrossings:input_type -> larch.v1.FeedCrossingsRequest
+	21, // 32: larch.v1.Larch.CartReserve:input_type -> larch.v1.CartReserveRequest
+	22, // 33: larch.v1.Larch.CartExtend:input_type -> larch.v1.CartExtendRequest
+	23, // 34: larch.v1.Larch.CartCommit:input_type -> larch.v1.CartSaleRequest
+	23, // 35: larch.v1.Larch.CartSell:input_type -> larch.v1.CartSaleRequest
+	20, // 36: larch.v1.Larch.CartRelease:input_type -> larch.v1.CartRequest
+	20, // 37: larch.v1.Larch.CartGet:input_type -> larch.v1.CartRequest
+	3,  // 38: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
+	3,  // 39: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
+	38, // 40: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
+	3,  // 41: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
+	40, // 42: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
+	42, // 43: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
+	48, // 44: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
+	45, // 45: larch.v1.Larch.Cut:input_type -> larch.v1.CutRequest
+	5,  // 46: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
+	7,  // 47: larch.v1.Larch.StockGetMany:output_type -> larch.v1.StockGetManyResponse
+	9,  // 48: larch.v1.Larch.StockStatus:output_type -> larch.v1.StockStatusResponse
+	4,  // 49: larch.v1.Larch.StockAdjust:output_type -> larch.v1.Done
+	26, // 50: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
+	4,  // 51: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
+	4,  // 52: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
+	30, // 53: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
+	4,  // 54: larch.v1.Larch.Extend:output_type -> larch.v1.Done
+	4,  // 55: larch.v1.Larch.Commit:output_type -> larch.v1.Done
+	4,  // 56: larch.v1.Larch.Release:output_type -> larch.v1.Done
+	34, // 57: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
+	12, // 58: larch.v1.Larch.StockHistory:output_type -> larch.v1.StockHistoryResponse
+	14, // 59: larch.v1.Larch.FeedStart:output_type -> larch.v1.FeedStartResponse
+	17, // 60: larch.v1.Larch.FeedRead:output_type -> larch.v1.FeedReadResponse
+	17, // 61: larch.v1.Larch.FeedCrossings:output_type -> larch.v1.FeedReadResponse
+	4,  // 62: larch.v1.Larch.CartReserve:output_type -> larch.v1.Done
+	4,  // 63: larch.v1.Larch.CartExtend:output_type -> larch.v1.Done
+	4,  // 64: larch.v1.Larch.CartCommit:output_type -> larch.v1.Done
+	4,  // 65: larch.v1.Larch.CartSell:output_type -> larch.v1.Done
+	4,  // 66: larch.v1.Larch.CartRelease:output_type -> larch.v1.Done
+	24, // 67: larch.v1.Larch.CartGet:output_type -> larch.v1.Cart
+	36, // 68: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
+	37, // 69: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
+	39, // 70: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
+	37, // 71: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
+	41, // 72: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
+	43, // 73: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
+	49, // 74: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
+	46, // 75: larch.v1.Larch.Cut:output_type -> larch.v1.CutResponse
+	46, // [46:76] is the sub-list for method output_type
+	16, // [16:46] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -3485,12 +3564,12 @@ func file_larch_proto_init() {
 	if File_larch_proto != nil {
 		return
 	}
-	file_larch_proto_msgTypes[23].OneofWrappers = []any{}
-	file_larch_proto_msgTypes[34].OneofWrappers = []any{
+	file_larch_proto_msgTypes[24].OneofWrappers = []any{}
+	file_larch_proto_msgTypes[35].OneofWrappers = []any{
 		(*SetRequest_IfExists)(nil),
 		(*SetRequest_IfEqual)(nil),
 	}
-	file_larch_proto_msgTypes[40].OneofWrappers = []any{
+	file_larch_proto_msgTypes[41].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_Stock)(nil),
 	}
@@ -3500,7 +3579,7 @@ func file_larch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_larch_proto_rawDesc), len(file_larch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

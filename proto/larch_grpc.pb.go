@@ -19,35 +19,36 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Larch_StockGet_FullMethodName     = "/larch.v1.Larch/StockGet"
-	Larch_StockGetMany_FullMethodName = "/larch.v1.Larch/StockGetMany"
-	Larch_StockStatus_FullMethodName  = "/larch.v1.Larch/StockStatus"
-	Larch_StockAdjust_FullMethodName  = "/larch.v1.Larch/StockAdjust"
-	Larch_StockAdd_FullMethodName     = "/larch.v1.Larch/StockAdd"
-	Larch_StockSet_FullMethodName     = "/larch.v1.Larch/StockSet"
-	Larch_StockDelete_FullMethodName  = "/larch.v1.Larch/StockDelete"
-	Larch_Reserve_FullMethodName      = "/larch.v1.Larch/Reserve"
-	Larch_Extend_FullMethodName       = "/larch.v1.Larch/Extend"
-	Larch_Commit_FullMethodName       = "/larch.v1.Larch/Commit"
-	Larch_Release_FullMethodName      = "/larch.v1.Larch/Release"
-	Larch_Holds_FullMethodName        = "/larch.v1.Larch/Holds"
-	Larch_StockHistory_FullMethodName = "/larch.v1.Larch/StockHistory"
-	Larch_FeedStart_FullMethodName    = "/larch.v1.Larch/FeedStart"
-	Larch_FeedRead_FullMethodName     = "/larch.v1.Larch/FeedRead"
-	Larch_CartReserve_FullMethodName  = "/larch.v1.Larch/CartReserve"
-	Larch_CartExtend_FullMethodName   = "/larch.v1.Larch/CartExtend"
-	Larch_CartCommit_FullMethodName   = "/larch.v1.Larch/CartCommit"
-	Larch_CartSell_FullMethodName     = "/larch.v1.Larch/CartSell"
-	Larch_CartRelease_FullMethodName  = "/larch.v1.Larch/CartRelease"
-	Larch_CartGet_FullMethodName      = "/larch.v1.Larch/CartGet"
-	Larch_Get_FullMethodName          = "/larch.v1.Larch/Get"
-	Larch_Exists_FullMethodName       = "/larch.v1.Larch/Exists"
-	Larch_Set_FullMethodName          = "/larch.v1.Larch/Set"
-	Larch_Delete_FullMethodName       = "/larch.v1.Larch/Delete"
-	Larch_Increment_FullMethodName    = "/larch.v1.Larch/Increment"
-	Larch_Scan_FullMethodName         = "/larch.v1.Larch/Scan"
-	Larch_Topology_FullMethodName     = "/larch.v1.Larch/Topology"
-	Larch_Cut_FullMethodName          = "/larch.v1.Larch/Cut"
+	Larch_StockGet_FullMethodName      = "/larch.v1.Larch/StockGet"
+	Larch_StockGetMany_FullMethodName  = "/larch.v1.Larch/StockGetMany"
+	Larch_StockStatus_FullMethodName   = "/larch.v1.Larch/StockStatus"
+	Larch_StockAdjust_FullMethodName   = "/larch.v1.Larch/StockAdjust"
+	Larch_StockAdd_FullMethodName      = "/larch.v1.Larch/StockAdd"
+	Larch_StockSet_FullMethodName      = "/larch.v1.Larch/StockSet"
+	Larch_StockDelete_FullMethodName   = "/larch.v1.Larch/StockDelete"
+	Larch_Reserve_FullMethodName       = "/larch.v1.Larch/Reserve"
+	Larch_Extend_FullMethodName        = "/larch.v1.Larch/Extend"
+	Larch_Commit_FullMethodName        = "/larch.v1.Larch/Commit"
+	Larch_Release_FullMethodName       = "/larch.v1.Larch/Release"
+	Larch_Holds_FullMethodName         = "/larch.v1.Larch/Holds"
+	Larch_StockHistory_FullMethodName  = "/larch.v1.Larch/StockHistory"
+	Larch_FeedStart_FullMethodName     = "/larch.v1.Larch/FeedStart"
+	Larch_FeedRead_FullMethodName      = "/larch.v1.Larch/FeedRead"
+	Larch_FeedCrossings_FullMethodName = "/larch.v1.Larch/FeedCrossings"
+	Larch_CartReserve_FullMethodName   = "/larch.v1.Larch/CartReserve"
+	Larch_CartExtend_FullMethodName    = "/larch.v1.Larch/CartExtend"
+	Larch_CartCommit_FullMethodName    = "/larch.v1.Larch/CartCommit"
+	Larch_CartSell_FullMethodName      = "/larch.v1.Larch/CartSell"
+	Larch_CartRelease_FullMethodName   = "/larch.v1.Larch/CartRelease"
+	Larch_CartGet_FullMethodName       = "/larch.v1.Larch/CartGet"
+	Larch_Get_FullMethodName           = "/larch.v1.Larch/Get"
+	Larch_Exists_FullMethodName        = "/larch.v1.Larch/Exists"
+	Larch_Set_FullMethodName           = "/larch.v1.Larch/Set"
+	Larch_Delete_FullMethodName        = "/larch.v1.Larch/Delete"
+	Larch_Increment_FullMethodName     = "/larch.v1.Larch/Increment"
+	Larch_Scan_FullMethodName          = "/larch.v1.Larch/Scan"
+	Larch_Topology_FullMethodName      = "/larch.v1.Larch/Topology"
+	Larch_Cut_FullMethodName           = "/larch.v1.Larch/Cut"
 )
 
 // LarchClient is the client API for Larch service.
@@ -103,6 +104,9 @@ type LarchClient interface {
 	// FeedRead returns the events that follow a cursor, each once and in order for its key.
 	// If some are gone, it is refused with TRIMMED.
 	FeedRead(ctx context.Context, in *FeedReadRequest, opts ...grpc.CallOption) (*FeedReadResponse, error)
+	// FeedCrossings is a FeedRead of only those events that take on_hand - held from above a level to at most that, or
+	// back. The cursor moves past the others.
+	FeedCrossings(ctx context.Context, in *FeedCrossingsRequest, opts ...grpc.CallOption) (*FeedReadResponse, error)
 	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
 	CartReserve(ctx context.Context, in *CartReserveRequest, opts ...grpc.CallOption) (*Done, error)
 	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
@@ -285,6 +289,16 @@ func (c *larchClient) FeedRead(ctx context.Context, in *FeedReadRequest, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FeedReadResponse)
 	err := c.cc.Invoke(ctx, Larch_FeedRead_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) FeedCrossings(ctx context.Context, in *FeedCrossingsRequest, opts ...grpc.CallOption) (*FeedReadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FeedReadResponse)
+	err := c.cc.Invoke(ctx, Larch_FeedCrossings_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -484,6 +498,9 @@ type LarchServer interface {
 	// FeedRead returns the events that follow a cursor, each once and in order for its key.
 	// If some are gone, it is refused with TRIMMED.
 	FeedRead(context.Context, *FeedReadRequest) (*FeedReadResponse, error)
+	// FeedCrossings is a FeedRead of only those events that take on_hand - held from above a level to at most that, or
+	// back. The cursor moves past the others.
+	FeedCrossings(context.Context, *FeedCrossingsRequest) (*FeedReadResponse, error)
 	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
 	CartReserve(context.Context, *CartReserveRequest) (*Done, error)
 	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
@@ -566,6 +583,9 @@ func (UnimplementedLarchServer) FeedStart(context.Context, *FeedStartRequest) (*
 }
 func (UnimplementedLarchServer) FeedRead(context.Context, *FeedReadRequest) (*FeedReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FeedRead not implemented")
+}
+func (UnimplementedLarchServer) FeedCrossings(context.Context, *FeedCrossingsRequest) (*FeedReadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FeedCrossings not implemented")
 }
 func (UnimplementedLarchServer) CartReserve(context.Context, *CartReserveRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method CartReserve not implemented")
@@ -900,6 +920,24 @@ func _Larch_FeedRead_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Larch_FeedCrossings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FeedCrossingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).FeedCrossings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_FeedCrossings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).FeedCrossings(ctx, req.(*FeedCrossingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Larch_CartReserve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CartReserveRequest)
 	if err := dec(in); err != nil {
@@ -1218,6 +1256,10 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FeedRead",
 			Handler:    _Larch_FeedRead_Handler,
+		},
+		{
+			MethodName: "FeedCrossings",
+			Handler:    _Larch_FeedCrossings_Handler,
 		},
 		{
 			MethodName: "CartReserve",

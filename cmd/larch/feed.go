@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/larchkv/larch/client"
@@ -15,7 +13,7 @@ func init() { register(using, "feed", "Follow the changes of counts.", &feedCmd{
 type feedCmd struct {
 	Start  feedStartCmd  `cmd:"" help:"Print a cursor for the changes from now on."`
 	Read   feedReadCmd   `cmd:"" help:"Print the events that follow a cursor, and the next cursor."`
-	Follow feedFollowCmd `cmd:"" help:"Print each event from now on, until interrupted."`
+	Follow feedFollowCmd `cmd:"" help:"Print each event from now on, or from a saved cursor, until interrupted."`
 }
 
 type feedSpanArgs struct {
@@ -38,8 +36,23 @@ func (c *feedStartCmd) Run(ctx context.Context) error {
 	})
 }
 
+type feedFilterFlags struct {
+	Crosses *int64 `help:"List only the events that take on hand less held from above N to at most N, or back." placeholder:"N"`
+}
+
+// read reads the events that the flags ask for.
+func (f feedFilterFlags) read(
+	ctx context.Context, db *client.Client, cursor string, limit int, wait time.Duration,
+) (next string, events []client.Event, err error) {
+	if f.Crosses != nil {
+		return db.FeedCrossings(ctx, cursor, *f.Crosses, limit, wait)
+	}
+	return db.FeedRead(ctx, cursor, limit, wait)
+}
+
 type feedReadCmd struct {
 	dataFlags
+	feedFilterFlags
 	Cursor string        `arg:"" help:"What feed start or the last feed read printed."`
 	Limit  int           `help:"List at most this many." default:"1000"`
 	Wait   time.Duration `help:"Wait for this long if there are no events yet." default:"0s"`
@@ -47,7 +60,7 @@ type feedReadCmd struct {
 
 func (c *feedReadCmd) Run(ctx context.Context) error {
 	return c.with(ctx, func(db *client.Client) error {
-		cursor, events, err := db.FeedRead(ctx, c.Cursor, c.Limit, c.Wait)
+		cursor, events, err := c.read(ctx, db, c.Cursor, c.Limit, c.Wait)
 		if err != nil {
 			return err
 		}
@@ -56,46 +69,6 @@ func (c *feedReadCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(stdout, "\nNext cursor: %s\n", cursor)
 		})
 	})
-}
-
-type feedFollowCmd struct {
-	dataFlags
-	feedSpanArgs
-
-	warned bool // of the outage that is under way
-}
-
-func (c *feedFollowCmd) Run(ctx context.Context) error {
-	return c.with(ctx, func(db *client.Client) error {
-		cursor, err := db.FeedStart(ctx, c.Start, c.End)
-		for err == nil && ctx.Err() == nil {
-			cursor, err = c.printNext(ctx, db, cursor)
-		}
-		return err
-	})
-}
-
-// printNext prints a line for each of the next events. It outlasts an outage, since the cursor does.
-func (c *feedFollowCmd) printNext(ctx context.Context, db *client.Client, cursor string) (next string, err error) {
-	const pause = 200 * time.Millisecond
-	next, events, err := db.FeedRead(ctx, cursor, 0, time.Minute)
-	if errors.Is(err, client.ErrTryAgain) {
-		if !c.warned && ctx.Err() == nil {
-			fmt.Fprintf(os.Stderr, "larch: still trying: %v\n", err)
-		}
-		c.warned = true
-		time.Sleep(pause)
-		return next, nil
-	}
-	c.warned = false
-	for i, f := range eventFields(events) {
-		e := events[i]
-		err = c.print(f, func() {
-			fmt.Fprintf(dataOut(), "%s %s %s %s: on hand %s, held %s, short %d\n", wallTime(e), legible(e.Key), e.Kind,
-				legible(e.ID), changed(e.OnHand, e.OnHandDelta), changed(e.Held, e.HeldDelta), e.Shortfall)
-		})
-	}
-	return next, err
 }
 
 type stockHistoryCmd struct {

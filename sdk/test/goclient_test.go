@@ -95,6 +95,10 @@ func runGo(t *testing.T, c *client.Client, r request) (any, error) {
 	case "feed_start":
 		return c.FeedStart(ctx, key, name(a[1]))
 	case "feed_read":
+		if level, filtered := options["crosses"]; filtered {
+			cursor, events, err := c.FeedCrossings(ctx, key, number(level), limit, millis(options["wait_ms"]))
+			return object{"cursor": cursor, "events": each(events, showEvent)}, err
+		}
 		cursor, events, err := c.FeedRead(ctx, key, limit, millis(options["wait_ms"]))
 		return object{"cursor": cursor, "events": each(events, showEvent)}, err
 	case "scan":

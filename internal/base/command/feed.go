@@ -14,7 +14,8 @@ import (
 const (
 	// StockHistory lists the events of one key that are still kept. Value (a Sweep with only After) → Items, More.
 	StockHistory Op = 8
-	// FeedSweep lists events from the key up to End. Value (a Sweep) → Items, More, Value (the Sweep to go on with).
+	// FeedSweep lists events from the key up to End. Value (a Sweep), ID (a FeedFilter) → Items, More,
+	// Value (the Sweep to go on with).
 	FeedSweep Op = 9
 	// ArchiveSweep is a FeedSweep of every change, whether or not it is an event. Package statedb decodes its items.
 	// Its result also has, in Held, the newest logical time of the ranges that have answered.
@@ -115,7 +116,8 @@ func (c *Command) validateSweep(key string) error {
 	case c.End != "" && c.End <= key:
 		return errors.New("the end must come after the start, or be empty for no bound")
 	}
-	return nil
+	_, err = c.FeedFilter()
+	return err
 }
 
 // DefaultFeedLimit is the most events that a read of the feed gives, unless its caller says otherwise.

@@ -14,6 +14,9 @@ var _ = register([]bug{
 	{name: "feed-answers-before-sweeps-end", unit: "statemachine/apply", edits: []edit{
 		{feedSweep, "case m.meta.Logical < s.To:", "case m.meta.Logical < s.To && s.From == s.To:"},
 	}},
+	{name: "feed-trusts-leader-to-filter", unit: "routing/router", edits: []edit{
+		{"routing/router/pages.go", "res.Items = filter.Apply(res.Items)", "_ = filter"},
+	}},
 	{name: "feed-gives-later-events", edits: []edit{
 		{feedSweep, "at > s.From && at <= s.To", "at > s.From"},
 	}},

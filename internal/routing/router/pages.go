@@ -140,6 +140,8 @@ func pageEnd(s Source, key string, c *command.Command) string {
 func (l *Listing) advance(p *page) bool {
 	c, res := &l.Command, &p.Results[0]
 	l.bytes, l.items = max(res.Size(), l.bytes/2), max(len(res.Items), l.items/2)
+	filter, _ := c.FeedFilter()         // it has been validated
+	res.Items = filter.Apply(res.Items) // the page may be from a leader that knows no filters
 	// A read of the history says where to go on by a whole Sweep, and any other by its Key alone.
 	next := command.Sweep{Key: res.Value}
 	if c.Op.ReadsHistory() {

@@ -23,26 +23,44 @@ func (s *service) StockHistory(
 
 func (s *service) FeedStart(ctx context.Context, in *larchpb.FeedStartRequest) (*larchpb.FeedStartResponse, error) {
 	span := keyspace.Span{Start: wire.View(in.GetStart()), End: wire.View(in.GetEnd())}
-	out, err := s.readFeed(ctx, command.Cursor{Span: span}, 0, 0)
+	out, err := s.readFeed(ctx, command.Cursor{Span: span}, command.FeedFilter{}, 0, 0)
 	return &larchpb.FeedStartResponse{Cursor: out.GetCursor()}, err
 }
 
 func (s *service) FeedRead(ctx context.Context, in *larchpb.FeedReadRequest) (*larchpb.FeedReadResponse, error) {
+	return s.readFiltered(ctx, in, command.FeedFilter{})
+}
+
+// FeedCrossings is a method of its own, because a node that did not know a new field of FeedRead would ignore it.
+func (s *service) FeedCrossings(
+	ctx context.Context, in *larchpb.FeedCrossingsRequest,
+) (*larchpb.FeedReadResponse, error) {
+	filter, err := command.Crosses(in.GetLevel())
+	if err != nil {
+		return nil, failure(command.Invalid, err.Error())
+	}
+	read := &larchpb.FeedReadRequest{Cursor: in.GetCursor(), Limit: in.GetLimit(), WaitMs: in.GetWaitMs()}
+	return s.readFiltered(ctx, read, filter)
+}
+
+func (s *service) readFiltered(
+	ctx context.Context, in *larchpb.FeedReadRequest, filter command.FeedFilter,
+) (*larchpb.FeedReadResponse, error) {
 	cursor, badCursor := command.ParseCursor(in.GetCursor())
 	wait, badWait := command.FeedWait(in.GetWaitMs())
 	if err := cmp.Or(badCursor, badWait); err != nil {
 		return nil, failure(command.Invalid, err.Error())
 	}
-	return s.readFeed(ctx, cursor, in.GetLimit(), wait)
+	return s.readFeed(ctx, cursor, filter, in.GetLimit(), wait)
 }
 
 func (s *service) readFeed(
-	ctx context.Context, cursor command.Cursor, limit int64, wait time.Duration,
+	ctx context.Context, cursor command.Cursor, filter command.FeedFilter, limit int64, wait time.Duration,
 ) (*larchpb.FeedReadResponse, error) {
 	waiting, endWait := rpc.CallOf(ctx).UntilDrain(ctx) // or the reader would be cut off by its node's stop
 	defer endWait()
 	res, next, err := router.AwaitEvents(cursor, wait, waiting.Done(), func(c command.Cursor) (command.Result, error) {
-		q := c.Request(command.FeedSweep, cmp.Or(limit, command.DefaultFeedLimit))
+		q := c.FeedRequest(cmp.Or(limit, command.DefaultFeedLimit), filter)
 		res, err := s.run(ctx, wire.ViewBytes(q.Key), q.Commands[0])
 		ctx = waiting // only the first poll is needed for an answer
 		return res, err

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"math"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ import (
 // Between two the read rests in its key's queue, with no call out and no memory for a reply.
 type feedRead struct {
 	cursor    command.Cursor
+	filter    command.FeedFilter
 	waitEnds  time.Time
 	pollAt    time.Time // when the next poll may go, or zero before the first has been answered
 	restBytes int       // of the task's bytes, those that are not for a reply
@@ -50,21 +52,24 @@ func parseFeedStart(t *task, args []string) error {
 }
 
 func parseFeedRead(t *task, args []string) error {
-	limit, waitMillis := int64(command.DefaultFeedLimit), int64(0)
-	if err := parseNumbers(args[1:], map[string]*int64{"LIMIT": &limit, "WAIT": &waitMillis}); err != nil {
+	limit, waitMillis, level := int64(command.DefaultFeedLimit), int64(0), int64(0)
+	options := args[1:]
+	badOption := parseNumbers(options, map[string]*int64{"LIMIT": &limit, "WAIT": &waitMillis, "CROSSES": &level})
+	cursor, badCursor := command.ParseCursor(args[0])
+	wait, badWait := command.FeedWait(waitMillis)
+	filter, badLevel := command.Crosses(level)
+	if err := cmp.Or(badOption, badCursor, badWait, badLevel); err != nil {
 		return err
 	}
-	cursor, err := command.ParseCursor(args[0])
-	if err != nil {
-		return err
+	if !containsFold(options, "CROSSES") {
+		filter = command.FeedFilter{}
 	}
-	wait, err := command.FeedWait(waitMillis)
-	t.addFeedRead(feedRead{cursor: cursor, waitEnds: time.Now().Add(wait)}, limit)
-	return err
+	t.addFeedRead(feedRead{cursor: cursor, filter: filter, waitEnds: time.Now().Add(wait)}, limit)
+	return nil
 }
 
 func (t *task) addFeedRead(read feedRead, limit int64) {
-	q := read.cursor.Request(command.FeedSweep, limit)
+	q := read.cursor.FeedRequest(limit, read.filter)
 	t.feed = &read
 	t.add(q.Key, q.Commands[0])
 }

@@ -47,7 +47,9 @@ func init() {
 		"STOCK.HISTORY": {usage: "key [AFTER time] [LIMIT n]", min: 1, max: 5, parse: parseHistory, render: renderEvents},
 
 		"FEED.START": {usage: "start end", min: 2, max: 2, parse: parseFeedStart, render: renderCursor},
-		"FEED.READ":  {usage: "cursor [LIMIT n] [WAIT ms]", min: 1, max: 5, parse: parseFeedRead, render: renderFeed},
+		"FEED.READ": {
+			usage: "cursor [LIMIT n] [WAIT ms] [CROSSES n]", min: 1, max: 7, parse: parseFeedRead, render: renderFeed,
+		},
 
 		"CART.RESERVE": {usage: "cart version ttl_ms [key qty ...]", min: 3, max: many, parse: parseCart, render: renderOK},
 		"CART.EXTEND":  {usage: "cart ttl_ms", min: 2, max: 2, parse: parseCartExtend, render: renderOK},

@@ -26,6 +26,7 @@ type reader struct {
 	*node
 	op      command.Op
 	cursor  command.Cursor
+	filter  command.FeedFilter // for a FeedSweep
 	lineage uint64
 	// ahead is how far the cluster time that chooses its sweeps is ahead of the hints in the node's writes.
 	ahead        time.Duration
@@ -44,6 +45,9 @@ func (n *node) startReader(op command.Op, ahead time.Duration) *reader {
 func (r *reader) sweep() (items []command.Item, _ command.Code) {
 	for {
 		call := &command.Call{Request: r.cursor.Request(r.op, 2)}
+		if r.op == command.FeedSweep {
+			call.Request = r.cursor.FeedRequest(2, r.filter)
+		}
 		m := r.owner(call.Key)
 		page, awaited, _ := m.OpenHistory(call, HistoryRead{Now: r.now + r.ahead, Window: r.history, Lineage: r.lineage})
 		if call.Status == command.Unavailable {
@@ -124,6 +128,16 @@ func TestAReaderThatIsGainingIsNotTrimmed(t *testing.T) {
 			t.Fatalf("%v, when it was %v behind", code, time.Duration(made-read)*eventPeriod)
 		}
 	}
+}
+
+func TestTheLeaderFiltersAsItReads(t *testing.T) {
+	n := newRecordingNode(t)
+	r := n.startReader(command.FeedSweep, 0)
+	r.filter, _ = command.Crosses(2)
+	for i, delta := range []int64{1, 1, 1, 5, -6, -2, 9} {
+		n.run("k", add(fmt.Sprint(i), delta))
+	}
+	r.expectEvents("k add(2) 2+1 0+0 0+0", "k add(4) 8-6 0+0 0+0", "k add(6) 0+9 0+0 0+0")
 }
 
 func TestEachChangeOfACountHasOneEvent(t *testing.T) {

@@ -128,6 +128,7 @@ func (p *Page) Read(yield func()) error {
 		return p.rewindRows(yield)
 	}
 	items, swept := newPage(c), 0
+	filter, _ := c.FeedFilter() // it has been validated
 	var malformed error
 	err := p.changes.Read(func(item command.Item) bool {
 		if swept++; swept%changesPerYield == 0 {
@@ -137,7 +138,7 @@ func (p *Page) Read(yield func()) error {
 		case swept > maxSwept:
 			items.More = true
 		case at > s.From && at <= s.To:
-			malformed = addChange(&items, item)
+			malformed = addChange(&items, item, filter)
 		}
 		if items.More {
 			s.Key, s.After = strings.Clone(item.Key), command.LogicalTime(item.N-1)
@@ -155,7 +156,8 @@ func (p *Page) Read(yield func()) error {
 }
 
 // addChange adds a copy of a stored change to a page, in the form that the page's command asks for, if it has one.
-func addChange(p *page, stored command.Item) error {
+// An event that the filter holds back is not copied.
+func addChange(p *page, stored command.Item, filter command.FeedFilter) error {
 	if p.asked.Op == command.ArchiveSweep {
 		p.add(command.Item{Key: strings.Clone(stored.Key), N: stored.N, Value: strings.Clone(stored.Value)})
 		return nil
@@ -164,9 +166,12 @@ func addChange(p *page, stored command.Item) error {
 	if err != nil || change.Kind == command.NoEvent {
 		return err
 	}
-	change.Key = strings.Clone(change.Key)
 	event, err := EventOf(&change)
-	if shown := command.ShownName(event.ID, p.asked.Expect); shown != event.ID && err == nil {
+	if err != nil || !filter.Passes(&event) {
+		return err
+	}
+	event.Key = strings.Clone(event.Key)
+	if shown := command.ShownName(event.ID, p.asked.Expect); shown != event.ID {
 		err = change.Puts(func(t statedb.Tree, name, _ []byte) {
 			if isLine := t == statedb.Carts && bytes.Equal(name, statedb.LineName(nil, change.Key, change.ID)); isLine {
 				event.ID = shown

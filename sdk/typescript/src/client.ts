@@ -6,7 +6,7 @@ import {Call} from "./calls.js";
 import * as commands from "./commands.js";
 import {InvalidError, LarchError, NotAppliedError, OutcomeUnknownError} from "./errors.js";
 import {Nodes} from "./nodes.js";
-import type {FeedPage} from "./results.js";
+import type {FeedPage, Integer} from "./results.js";
 import {Sender} from "./sender.js";
 import {type Command, known} from "./wire.js";
 
@@ -134,7 +134,7 @@ export class Client {
   }
 
   /** Yields the pages after a cursor, without end. Save each page's cursor, even if it has no events. */
-  async *feed(cursor: string, options: {limit?: number} = {}): AsyncGenerator<FeedPage, never> {
+  async *feed(cursor: string, options: {limit?: number; crosses?: Integer} = {}): AsyncGenerator<FeedPage, never> {
     for (;;) {
       const page = await this.feedRead(cursor, {...options, waitMs: FEED_WAIT_MS});
       cursor = page.cursor;

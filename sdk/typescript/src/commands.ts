@@ -126,10 +126,17 @@ export function feedStart(start: Name, end: Name): Command<string> {
   return new Command(["FEED.START", name(start), name(end)], String, {keys: []});
 }
 
-/** Reads the events after a cursor, and waits up to `waitMs` for some. The wait is added to the timeout. */
-export function feedRead(cursor: string, options: {limit?: number; waitMs?: number} = {}): Command<FeedPage> {
-  const {limit, waitMs = 0} = known(options, "limit", "waitMs");
+/**
+ * Reads the events after a cursor, and waits up to `waitMs` for some. The wait is added to the timeout.
+ * With `crosses`, it reads only those that take `onHand - held` from above that level to at most it, or back.
+ */
+export function feedRead(
+  cursor: string,
+  options: {limit?: number; waitMs?: number; crosses?: Integer} = {},
+): Command<FeedPage> {
+  const {limit, waitMs = 0, crosses} = known(options, "limit", "waitMs", "crosses");
   const words = ["FEED.READ", name(cursor), ...option("LIMIT", limit), "WAIT", integer(waitMs)];
+  words.push(...option("CROSSES", crosses));
   const parse = ([next, events]: [Buffer, RawEvent[]]) => ({cursor: String(next), events: parseEvents(events)});
   return new Command(words, parse, {keys: [], waitMs: Math.max(waitMs, 0)});
 }

@@ -113,10 +113,10 @@ class Client(_BaseClient):
         """
         return finish(send_batch(self._runtime, self._nodes, commands, self._timeout(timeout), ordered))
 
-    def feed(self, cursor: str, *, limit: int | None = None) -> Iterator[FeedPage]:
+    def feed(self, cursor: str, *, limit: int | None = None, crosses: int | None = None) -> Iterator[FeedPage]:
         """Yields the pages after a cursor, without end. Save each page's cursor, even if it has no events."""
         while True:
-            page = self.feed_read(cursor, limit=limit, wait_ms=FEED_WAIT_MS)
+            page = self.feed_read(cursor, limit=limit, wait_ms=FEED_WAIT_MS, crosses=crosses)
             yield page
             cursor = page.cursor
 
@@ -156,10 +156,10 @@ class AsyncClient(_BaseClient):
         self._check_loop()
         return await send_batch(self._runtime, self._nodes, commands, self._timeout(timeout), ordered)
 
-    async def feed(self, cursor: str, *, limit: int | None = None) -> AsyncIterator[FeedPage]:
+    async def feed(self, cursor: str, *, limit: int | None = None, crosses: int | None = None) -> AsyncIterator[FeedPage]:
         """Is like `Client.feed`."""
         while True:
-            page = await self.feed_read(cursor, limit=limit, wait_ms=FEED_WAIT_MS)
+            page = await self.feed_read(cursor, limit=limit, wait_ms=FEED_WAIT_MS, crosses=crosses)
             yield page
             cursor = page.cursor
 

@@ -122,9 +122,15 @@ def feed_start(start: Name, end: Name) -> Command[str]:
     return Command([b"FEED.START", name(start), name(end)], text, keys=())
 
 
-def feed_read(cursor: str, *, limit: int | None = None, wait_ms: int = 0) -> Command[FeedPage]:
-    """Reads the events after a cursor, and waits up to `wait_ms` for some. The wait is added to the timeout."""
+def feed_read(
+    cursor: str, *, limit: int | None = None, wait_ms: int = 0, crosses: int | None = None
+) -> Command[FeedPage]:
+    """Reads the events after a cursor, and waits up to `wait_ms` for some. The wait is added to the timeout.
+
+    With `crosses`, it reads only those that take `on_hand - held` from above that level to at most it, or back.
+    """
     words = [b"FEED.READ", name(cursor), *option(b"LIMIT", limit), b"WAIT", integer(wait_ms)]
+    words += option(b"CROSSES", crosses)
     return Command(words, lambda reply: FeedPage(text(reply[0]), _events(reply[1])), keys=(), wait=wait_ms / 1000)
 
 
