@@ -1,4 +1,7 @@
-"""Keeps a copy of every count in SQLite, by following the feed. Stop it at any moment, and it goes on from there."""
+"""Keeps every count in SQLite, and each product's total over all stores, by following the feed.
+
+Stop it at any moment, and it goes on from there.
+"""
 
 import os
 import sqlite3
@@ -18,6 +21,10 @@ larch = larchkv.Client(
 copy = sqlite3.connect(sys.argv[2] if len(sys.argv) > 2 else "counts.db")
 copy.execute("CREATE TABLE IF NOT EXISTS counts (key TEXT PRIMARY KEY, on_hand INTEGER, held INTEGER)")
 copy.execute("CREATE TABLE IF NOT EXISTS feed (id INTEGER PRIMARY KEY, cursor BLOB)")
+copy.execute("CREATE TABLE IF NOT EXISTS totals (product TEXT PRIMARY KEY, on_hand INTEGER, held INTEGER)")
+if not copy.execute("SELECT 1 FROM totals").fetchone():  # Any counts in this file have not been added up.
+    with copy:
+        copy.execute("DELETE FROM feed")
 
 
 def raw(key: str) -> bytes:
@@ -25,7 +32,20 @@ def raw(key: str) -> bytes:
     return key.encode("utf-8", "surrogateescape")
 
 
+def product_of(key: str) -> str:
+    """Returns the end of a key such as s17/kettle. Change this to suit your keys."""
+    return key.rpartition("/")[2]
+
+
 def store(key: str, on_hand: int, held: int) -> None:
+    """Stores a key's counts, and moves its product's total by as much as they differ from those that were stored."""
+    stored = copy.execute("SELECT on_hand, held FROM counts WHERE key = CAST(? AS TEXT)", (raw(key),)).fetchone()
+    old_on_hand, old_held = stored or (0, 0)
+    copy.execute(
+        "INSERT INTO totals VALUES (CAST(? AS TEXT), ?, ?) ON CONFLICT (product)"
+        " DO UPDATE SET on_hand = on_hand + excluded.on_hand, held = held + excluded.held",
+        (raw(product_of(key)), on_hand - old_on_hand, held - old_held),
+    )
     copy.execute("REPLACE INTO counts VALUES (CAST(? AS TEXT), ?, ?)", (raw(key), on_hand, held))
 
 
@@ -44,6 +64,7 @@ def copy_all() -> str:
     cursor = larch.feed_start("", "")
     with copy:
         copy.execute("DELETE FROM counts")
+        copy.execute("DELETE FROM totals")
         start = ""
         while rows := rows_from(start):
             for key, value in rows:
@@ -57,12 +78,11 @@ def copy_all() -> str:
 def follow(cursor: str) -> None:
     """Stores the counts that each event leaves, and not its deltas: copy_all may have seen the first events already."""
     for page in larch.feed(cursor):
-        with copy:  # One transaction has the counts and the cursor that follows them.
+        with copy:  # One transaction has the counts, the totals and the cursor that follows them.
             for event in page.events:
+                store(event.key, event.on_hand, event.held)
                 if event.kind == "del":
                     copy.execute("DELETE FROM counts WHERE key = CAST(? AS TEXT)", (raw(event.key),))
-                else:
-                    store(event.key, event.on_hand, event.held)
             copy.execute("REPLACE INTO feed VALUES (1, ?)", (page.cursor,))
 
 

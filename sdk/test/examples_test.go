@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
@@ -53,22 +54,39 @@ func TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges(t *testing.T) {
 	for i := range 34 {
 		must(t, goClient.Set(t.Context(), fmt.Sprint("page", i), page))
 	}
-	must(t, goClient.StockSet(t.Context(), "teapot", 7, "count"))
-	mirror := python(t, "examples/python/mirror.py", c.Node(0).Resp, file)
-	must(t, mirror.Start())
-	defer mirror.Wait()
-	defer mirror.Process.Kill()
-	awaitRows := func(want string) {
+	must(t, goClient.StockSet(t.Context(), "s1/teapot", 7, "count"))
+	must(t, goClient.StockSet(t.Context(), "s2/teapot", 3, "count"))
+	startMirror := func() (kill func()) {
+		mirror := python(t, "examples/python/mirror.py", c.Node(0).Resp, file)
+		must(t, mirror.Start())
+		return func() {
+			mirror.Process.Kill()
+			mirror.Wait()
+		}
+	}
+	kill := startMirror()
+	defer func() { kill() }()
+	awaitRows := func(table, want string) {
 		eventually(t, func() error {
-			const query = "import sqlite3, sys; print(*sqlite3.connect(sys.argv[1]).execute('SELECT * FROM counts'))"
-			if out, _ := exec.Command(interpreter, "-c", query, file).Output(); string(out) != want+"\n" {
-				return fmt.Errorf("the mirror has %q", out)
+			const query = "import sqlite3, sys; print(*sqlite3.connect(sys.argv[1]).execute(sys.argv[2]))"
+			out, _ := exec.Command(interpreter, "-c", query, file, "SELECT * FROM "+table+" ORDER BY 1").Output()
+			if string(out) != want+"\n" {
+				return fmt.Errorf("the mirror's %s are %q", table, out)
 			}
 			return nil
 		})
 	}
-	awaitRows("('teapot', 7, 0)")
-	must(t, goClient.StockSet(t.Context(), "cup", 2, "count"))
-	must(t, goClient.StockDelete(t.Context(), "teapot", "discontinued"))
-	awaitRows("('cup', 2, 0)")
+	awaitRows("counts", "('s1/teapot', 7, 0) ('s2/teapot', 3, 0)")
+	awaitRows("totals", "('teapot', 10, 0)")
+	must(t, goClient.StockSet(t.Context(), "s1/cup", 2, "count"))
+	must(t, goClient.StockDelete(t.Context(), "s1/teapot", "discontinued"))
+	awaitRows("counts", "('s1/cup', 2, 0) ('s2/teapot', 3, 0)")
+	awaitRows("totals", "('cup', 2, 0) ('teapot', 3, 0)")
+
+	kill()
+	must(t, goClient.StockSet(t.Context(), "s2/cup", 5, "count"))
+	_, err = goClient.Reserve(t.Context(), "s1/cup", "hold", 1, time.Hour)
+	must(t, err)
+	kill = startMirror()
+	awaitRows("totals", "('cup', 7, 1) ('teapot', 3, 0)")
 }
