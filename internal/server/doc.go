@@ -5,6 +5,7 @@
 //   - reactor gives all their connections turns.
 //   - admin is each node's service for operators. Group ops has its client.
 //   - console is the live page, and problem lists the reasons why a node refuses or slows commands.
+//   - callers lists the connections of all the APIs, and keeps the slow log.
 //   - forecast warns if the ids that a node remembers will outgrow its disk.
 //   - slowclient says which callers hold memory and make no progress.
 //

@@ -292,6 +292,8 @@ type Call struct {
 	Deadline time.Duration
 	// AdmittedAt is the local time at which the leader's node took this copy on.
 	AdmittedAt time.Duration
+	// Spent is for the slow log.
+	Spent Spent
 	// Timeout, unless it is zero, is how long a router tries a call that is submitted to it.
 	Timeout time.Duration
 	// WaitOnOverload asks a router to wait out an overload, for a caller that would rather be slowed than refused.

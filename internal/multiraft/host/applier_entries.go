@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -130,6 +131,10 @@ func (a *applier) reportTimes(w *replica.Work, p *replica.Proposal) {
 	}
 	if times.Total() >= observe.SlowAfter {
 		cfg.Observer.SlowEntry(times)
+		for _, c := range p.Calls {
+			c.Spent.Queue = command.MillisOf(p.Proposed - c.AdmittedAt)
+			c.Spent.Replicate, c.Spent.Apply = command.MillisOf(times.Replicate), command.MillisOf(times.Apply)
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ type ServerConfig struct {
 	Permit func(*command.Request) (status command.Status, reason string)
 	// Unsure is the Cause of a refusal as Unavailable by Permit.
 	Unsure command.Cause
+	// Answered, if set, sees finished calls before their replies are encoded. It neither blocks nor keeps them.
+	Answered func([]*command.Call)
 
 	// Pool has the memory for large replies, of which this Server takes no more once it holds PoolBytes.
 	Pool      *budget.Pool
@@ -231,6 +233,9 @@ func (s *Server) answer(calls []*command.Call, l *large, from *pinned) {
 		if s.cfg.OfFormat10 {
 			c.RewordForFormat10()
 		}
+	}
+	if s.cfg.Answered != nil {
+		s.cfg.Answered(calls)
 	}
 	s.mu.Lock()
 	s.open -= len(calls)

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -100,11 +101,13 @@ type progress struct {
 	started  time.Duration
 	deadline time.Duration
 
-	attempt *attempt      // kept between copies, to be used again
-	out     bool          // attempt is with the links
-	sent    time.Duration // when the last copy was
-	due     time.Duration // if not out: when to send the next copy
-	awaits  *node         // if not nil, it is a large write in that one's queue
+	attempt *attempt        // kept between copies, to be used again
+	out     bool            // attempt is with the links
+	sent    time.Duration   // when the last copy was
+	asked   keyspace.NodeID // where that went
+	replied time.Duration   // when that was answered, or zero
+	due     time.Duration   // if not out: when to send the next copy
+	awaits  *node           // if not nil, it is a large write in that one's queue
 	hint    keyspace.NodeID
 	forward bool // hint is not the leader, and is to pass the copy on
 	tries   int
@@ -265,6 +268,7 @@ func (r *Router) dispatch(w *work, f *Flight) {
 	commands := append(a.Commands[:0], f.call.Commands...)
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
 	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, f.call.Deadline
+	a.Spent, f.asked, f.replied = command.Spent{}, n.id, 0
 	a.Forward = f.forward && n.id == f.hint || r.goesRound(n, to)
 	a.flight, a.node, a.target, a.sent, a.waitsFrom = f, n, to, r.now(w), r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
@@ -337,7 +341,7 @@ func (r *Router) take(w *work, a *attempt) {
 		r.sendWaitingLarge(w, a)
 	}
 	if f := a.flight; f != nil {
-		f.out = false
+		f.out, f.replied = false, r.now(w)
 		r.judge(w, f, a)
 	} else if f := a.late.flight; f != nil && f.serial == a.late.serial && a.speaksForLater() {
 		if f.out {
@@ -364,6 +368,7 @@ func (r *Router) judge(w *work, f *Flight, a *attempt) {
 			}
 		}
 		f.call.Results = append(f.call.Results[:0], a.Results...)
+		f.call.Spent = a.Spent
 		r.complete(w, f, outcome{status: command.Done})
 	case command.Stale:
 		r.judgeStale(w, f, a)
@@ -548,6 +553,7 @@ func (r *Router) complete(w *work, f *Flight, end outcome) {
 	if !c.Resent {
 		c.Token, c.Stamp = command.Token{}, 0
 	}
+	f.noteSpent(r.now(w), end)
 	w.finish(c, end)
 
 	last := len(r.flights) - 1
@@ -561,6 +567,18 @@ func (r *Router) complete(w *work, f *Flight, end outcome) {
 		clear(a.Results)
 	}
 	r.retire(f)
+}
+
+// noteSpent tells f's call, which is ending, where its time went.
+func (f *Flight) noteSpent(now time.Duration, end outcome) {
+	spent, routing := &f.call.Spent, now-f.started
+	if end.status != command.Done { // otherwise it has the leader's part already
+		*spent = command.Spent{}
+	}
+	if f.tries > 0 {
+		routing -= cmp.Or(f.replied, now) - f.sent
+	}
+	spent.Leader, spent.Attempts, spent.Routing = f.asked, uint16(min(f.tries, math.MaxUint16)), command.MillisOf(routing)
 }
 
 func (w *work) finish(c *command.Call, end outcome) {

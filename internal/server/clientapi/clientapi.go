@@ -30,6 +30,7 @@ import (
 	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/callers"
 	"github.com/larchkv/larch/internal/server/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -68,6 +69,7 @@ type Config struct {
 
 	// These are as in rpc.Config, and may be nil.
 	TLS         *tls.Config
+	Callers     *callers.Board
 	Guard       rpc.Guard
 	Interceptor grpc.UnaryServerInterceptor
 	// Permit judges each request of a caller whom the Guard has let in. If it is nil, they may do anything.
@@ -77,7 +79,7 @@ type Config struct {
 // NewServer returns a gRPC server with the Larch service, and reflection for all the services that it comes to have.
 func NewServer(cfg Config) *rpc.Server {
 	s, server := &service{cfg: cfg, cuts: make(chan struct{}, maxCuts)}, rpc.NewServer(rpc.Config{
-		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor,
+		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor, Callers: cfg.Callers,
 		Budget: cfg.Budget, NoMemory: errNoMemory, Overloaded: errOverloaded,
 		MaxRequestBytes: call.MaxBytes + 1<<10, TooLarge: errTooLarge, Unmarshal: unmarshal,
 		OperatorPrefix: "/" + strings.TrimSuffix(adminpb.Admin_ServiceDesc.ServiceName, "Admin"),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -83,8 +84,13 @@ func (s *service) StockGetMany(ctx context.Context, in *larchpb.KeysRequest) (*l
 			return nil, err
 		}
 	}
+	began := time.Now()
 	if err := a.await(ctx, calls...); err != nil {
+		a.noteAbandoned(calls[0], began)
 		return nil, err
+	}
+	if len(calls) > 0 {
+		a.call.NoteIfSlow(calls[0], began, time.Now())
 	}
 	out := &larchpb.StockGetManyResponse{Stocks: make([]*larchpb.Stock, len(calls))}
 	for i, c := range calls {

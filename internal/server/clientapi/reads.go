@@ -41,6 +41,14 @@ func (a callAccess) read(ctx context.Context, c *command.Call) (command.Result, 
 	} else {
 		replyBytes = router.FirstReplyBytes(a.Router, c.Key, cmd, rpc.SmallBytes, gatherBytes)
 	}
+	began := time.Now()
+	defer func() {
+		if ctx.Err() != nil {
+			a.noteAbandoned(c, began)
+		} else {
+			k.NoteIfSlow(c, began, time.Now())
+		}
+	}()
 	var giveUpAt time.Time // on a leader
 	for {
 		var held *rpc.Reservation
@@ -83,6 +91,12 @@ func (a callAccess) read(ctx context.Context, c *command.Call) (command.Result, 
 			replyBytes = res.Needs()
 		}
 	}
+}
+
+// noteAbandoned tells the slow log of a call whose caller has given up. The router may still be writing its reply.
+func (a callAccess) noteAbandoned(c *command.Call, began time.Time) {
+	asked := command.Request{Key: c.Key, Commands: c.Commands, Credential: c.Credential}
+	a.call.NoteIfSlow(&command.Call{Request: asked, Reply: command.Reply{Status: command.Unavailable}}, began, time.Now())
 }
 
 // awaitLeader reports whether the range of a key, which has refused c, serves a small read in time.

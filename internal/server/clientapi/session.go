@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/stream"
+	"github.com/larchkv/larch/internal/server/callers"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
@@ -28,9 +29,10 @@ type session struct {
 	conn     *reactor.Conn
 	streams  *Streams
 	in       *stream.Reader
-	server   *call.Server // nil unless the client was welcome
-	standing Standing     // nil if anyone may do anything
-	access   access       // as last judged
+	server   *call.Server    // nil unless the client was welcome
+	listed   *callers.Client // likewise
+	standing Standing        // nil if anyone may do anything
+	access   access          // as last judged
 
 	account budget.Account   // for the server's calls, and the messages that they lie in
 	latest  int              // bytes of the latest message, which is counted with the connection, or has the claim
@@ -157,6 +159,7 @@ func (st *session) Close() {
 	if st.server == nil {
 		return
 	}
+	st.listed.Close()
 	st.server.Sent(st.unsent)
 	st.settle()
 	claim := st.claim

@@ -1,9 +1,11 @@
 package clientapi
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
@@ -12,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/stream"
+	"github.com/larchkv/larch/internal/server/callers"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/rpc"
 	"github.com/larchkv/larch/internal/sys/rawconn"
@@ -30,6 +33,7 @@ type Streams struct {
 	// If it is nil, anyone may do anything.
 	Authorize func(state *tls.ConnectionState, token string) (Standing, keyspace.Span, error)
 	Budget    *budget.Budget
+	Callers   *callers.Board // may be nil
 }
 
 // Standing judges a stream's caller afresh, and returns the Permit for the requests that have been read by then.
@@ -65,11 +69,12 @@ func (st *session) Greet() bool {
 	}
 	rawconn.LimitUnsent(c.Socket, unsentBytes)
 	st.access.Node, st.standing = a, standing
+	st.list()
 	st.server = call.NewServer(call.ServerConfig{
 		Runtime: a.Runtime, Time: a.Time, Rounds: a.Rounds, Host: st, Locate: a.Router.Locate, Permit: st.check,
 		Unsure: command.Unreachable, // so that the client goes through another node, as it would if its stream had been refused
 		Pool:   &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / rpc.QuotaDivisor, Wake: c,
-		Confine: redirectsWithin(visible), OfFormat10: welcome.Format == formats.V10,
+		Confine: redirectsWithin(visible), OfFormat10: welcome.Format == formats.V10, Answered: st.noteSlow,
 	})
 	return true
 }
@@ -87,7 +92,36 @@ func (st *session) check(q *command.Request) (status command.Status, reason stri
 }
 
 // Submit implements command.Submitter, for the session's server.
-func (st *session) Submit(calls []*command.Call) { st.conn.Submit((*nodeHost)(st.access.Node), calls) }
+func (st *session) Submit(calls []*command.Call) {
+	last := calls[len(calls)-1]
+	st.listed.NoteCommands(st.conn.Now(), len(calls), callers.VerbOf(last.Commands[0].Op), last.Credential)
+	st.conn.Submit((*nodeHost)(st.access.Node), calls)
+}
+
+// list shows the stream among the node's clients, under the name of its token.
+func (st *session) list() {
+	var probe command.Request // which a Permit gives the token's Credential
+	if st.standing != nil {
+		st.standing()(&probe)
+	}
+	st.listed = cmp.Or(st.streams.Callers, new(callers.Board)).Open(callers.Go, st.conn.Socket)
+	st.listed.NoteCommands(time.Now(), 0, "", probe.Credential)
+}
+
+// noteSlow reports the slow ones of some finished calls. The client does its own routing, so a call's time here begins
+// when this node admits it as the leader.
+func (st *session) noteSlow(calls []*command.Call) {
+	now := st.access.Runtime.Now()
+	var wall time.Time
+	for _, c := range calls {
+		if took := now - c.AdmittedAt; c.AdmittedAt != 0 && callers.Slow(took) {
+			if wall.IsZero() {
+				wall = time.Now()
+			}
+			st.listed.NoteSlowCall(wall, c, took)
+		}
+	}
+}
 
 // nodeHost is a Node's Host, as a value that is equal for all of its streams.
 type nodeHost Node

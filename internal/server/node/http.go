@@ -70,7 +70,7 @@ func (n *node) newHTTPServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", n.metrics.handler())
 	n.console.Register(mux)
-	mux.Handle("GET /debug/slow", &n.metrics.slowLog)
+	mux.Handle("GET /debug/slow", &n.metrics.callers.Slow)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

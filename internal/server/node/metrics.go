@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/ops/adminpb"
+	"github.com/larchkv/larch/internal/server/callers"
 )
 
 // maxScrapes bounds the scrapes in progress, each of which visits every replica. More are refused.
@@ -29,7 +30,7 @@ var earlyEvents = []observe.Event{
 
 // metrics is the observe.Observer that Prometheus reads. No series is per range.
 type metrics struct {
-	slowLog
+	callers  callers.Board
 	registry *prometheus.Registry
 	events   *prometheus.CounterVec
 	// These never change.
@@ -73,9 +74,11 @@ func (m *metrics) Event(e observe.Event, _ keyspace.RangeID) {
 func (m *metrics) Took(s observe.Stage, d time.Duration) {
 	m.stages[s].Observe(d.Seconds())
 	if s == observe.Sync {
-		m.noteSync(d)
+		m.callers.Slow.NoteSync(d)
 	}
 }
+
+func (m *metrics) SlowEntry(e observe.SlowEntry) { m.callers.Slow.SlowEntry(e) }
 
 // latencies returns every bucket of every stage, counted since the process started.
 func (m *metrics) latencies() (buckets []*adminpb.Bucket) {

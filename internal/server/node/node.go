@@ -118,7 +118,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew bool) err
 	n.redis = resp.New(resp.Config{
 		Gate: n.gate, TLS: n.apiTLS, Version: cfg.Version, PlainCounters: cfg.PlainCounters,
 		MaxConnections: n.limits.redis, MakeRoom: n.unproven.redis.MakeRoom, Budget: n.budget,
-		MaxAnswerBytes: maxAnswerBytes(cfg.Host.MemoryBytes),
+		MaxAnswerBytes: maxAnswerBytes(cfg.Host.MemoryBytes), Callers: &n.metrics.callers,
 	})
 	if interrupted := n.reclaimMark(ctx); interrupted {
 		n.closeListeners()
@@ -267,7 +267,9 @@ func (n *node) serve() {
 		Member: n.core.Member, Connect: func() *adminclient.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
 	})
 	n.http = n.newHTTPServer()
-	streams := &clientapi.Streams{Node: n.api.Load, TLS: n.apiTLS, Authorize: n.streamGuard(), Budget: n.budget}
+	streams := &clientapi.Streams{
+		Node: n.api.Load, TLS: n.apiTLS, Authorize: n.streamGuard(), Budget: n.budget, Callers: &n.metrics.callers,
+	}
 	serve := func(l net.Listener, unproven *reactor.Unproven, accept func(*reactor.Conn) reactor.Protocol) {
 		if n.gate != nil {
 			accept = unproven.Track(accept)

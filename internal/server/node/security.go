@@ -107,7 +107,7 @@ func roleFor(method string) auth.Role {
 
 // newGRPCServer returns a server that keeps strangers out, if the node has tokens.
 func (n *node) newGRPCServer() *rpc.Server {
-	cfg := clientapi.Config{Node: n.api.Load, Budget: n.budget}
+	cfg := clientapi.Config{Node: n.api.Load, Budget: n.budget, Callers: &n.metrics.callers}
 	if n.gate != nil {
 		cfg.TLS, cfg.Guard, cfg.Interceptor, cfg.Permit = n.apiTLS, n.admitCall, n.judgeAgain, permit
 	}

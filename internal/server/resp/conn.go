@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/poller"
+	"github.com/larchkv/larch/internal/server/callers"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	"github.com/larchkv/larch/internal/sys/prefetch"
@@ -31,9 +32,11 @@ type conn struct {
 	server *Server
 	session
 	input
+	listed   *callers.Client
+	lastVerb string // of the latest command that the port knows
 
 	next      *task      // has been parsed, and waits for the pipeline to admit it
-	vouching  chan error // not nil while next has given a token, and waits for the verdict of a second node
+	vouching  chan error // not nil while next waits for a second node's verdict on the connection's token
 	lingering bool       // it has quit, and has been sent all its replies
 	pipeline  pipeline
 	reader    reader
@@ -115,6 +118,7 @@ func (c *conn) admit() (err error) {
 	defer func() {
 		if commands > 0 { // all processors share the counter
 			c.server.commands.Add(commands)
+			c.listed.NoteCommands(c.pipeline.now, int(commands), c.lastVerb, c.login.Credential())
 		}
 	}()
 	for parts := 0; parts < turnParts; {
@@ -195,6 +199,7 @@ func (c *conn) answer() {
 	c.pipeline.resumeDeletes()
 	for c.pipeline.answerable() {
 		c.pipeline.head.forbidLateRetry(c.Socket.Gate)
+		c.noteIfSlow(c.pipeline.head)
 		c.out = c.pipeline.answer(c.out, &c.outMemory)
 	}
 	c.out = c.pipeline.payOwed(c.out, &c.outMemory)
@@ -266,6 +271,7 @@ func (c *conn) Stall(reading, writing bool) slowclient.Stall {
 // Close gives back the connection's memory, once no call is out.
 func (c *conn) Close() {
 	c.server.connections.Add(-1)
+	c.listed.Close()
 	c.loader.count(&c.server.loaders, false)
 	c.forgetDrain()
 	c.spool.account.Close()

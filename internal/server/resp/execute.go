@@ -52,7 +52,11 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 	if c.server.cfg.Gate != nil && triesToAuthenticate(name, args) { // whatever then goes wrong with it
 		c.login, c.grant, c.denied = nobody, auth.Grant{}, auth.ErrNoToken
 	}
-	switch v := findVerb(name); {
+	v := findVerb(name)
+	if v != nil {
+		t.verb, c.lastVerb = v.name, v.name
+	}
+	switch {
 	case c.inMulti && !strings.EqualFold(name, "QUIT") || v == nil && strings.EqualFold(name, "MULTI"):
 		c.abortTransaction(t, name) // first, so that no other refusal lets the commands behind it through
 	case v == nil && (strings.EqualFold(name, "POST") || strings.EqualFold(name, "Host:")):

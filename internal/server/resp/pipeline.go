@@ -47,6 +47,7 @@ type task struct {
 	problem string // if not empty, the error to answer with
 	next    *task
 	feed    *feedRead // nil unless it reads the feed
+	timeline
 
 	changedSession bool // so no refusal can stand for its reply
 
@@ -217,7 +218,7 @@ func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*comma
 		if !p.refuseUnfit(q, &tokens) {
 			continue
 		}
-		q.pack()
+		q.pack(p.now)
 		q.due = p.due(q.head.task)
 		q.Timeout = q.due.Sub(p.now)
 		q.WaitOnOverload = waitOnOverload || !q.Writes() && (p.readsLarge || !p.sized && q.MaxReplyBytes() > 0)
@@ -280,11 +281,12 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 
 // pack makes a request of as many queued parts as command.Request lets share one.
 // Reads with no write between them see one state, so equal ones share a command.
-func (q *keyQueue) pack() {
+func (q *keyQueue) pack(now time.Time) {
 	clear(q.Commands)
 	q.login, q.firstTask = q.head.task.login, q.head.task
 	q.Key, q.Commands, q.Credential = q.key, q.Commands[:0], q.login.Credential()
 	q.Token, q.Stamp, q.Resent = command.Token{}, q.head.task.stamp, false
+	q.Spent = command.Spent{}
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
 	for part := q.head; part != nil && !part.waits() && part.task.login == q.login && len(q.Commands) < command.MaxCommands; part = part.next {
 		cmd := &part.command
@@ -311,6 +313,7 @@ func (q *keyQueue) pack() {
 		if part.slot == len(q.Commands) {
 			q.Commands = append(q.Commands, *cmd)
 		}
+		part.task.sent = now
 		if q.inFlight++; part.look == lookIsDue {
 			q.lookServes = q.tail
 			return // nothing may overtake its delete
@@ -355,6 +358,7 @@ func (p *pipeline) settle(q *keyQueue) {
 			q.inFlight = 0
 			break
 		}
+		q.head.task.spent = q.Spent
 		p.finish(q.head, q.StatusOf(q.head.slot), q.ReasonOf(q.head.slot))
 		q.head = q.head.next
 	}
@@ -450,6 +454,7 @@ func (p *pipeline) retire(q *keyQueue) {
 func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	part.status, part.reason = status, reason
 	part.task.waiting--
+	part.task.answered = p.now
 	if part.look == lookIsDue {
 		p.failLook(part)
 	}

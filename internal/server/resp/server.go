@@ -28,6 +28,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/callers"
 	"github.com/larchkv/larch/internal/server/reactor"
 )
 
@@ -56,9 +57,10 @@ type Node struct {
 
 // Config is what a Server needs. Zero limits stand for the defaults.
 type Config struct {
-	Gate    *auth.Gate  // nil lets everyone in
-	TLS     *tls.Config // nil for plain TCP
-	Version string      // Larch's own, for INFO
+	Gate    *auth.Gate     // nil lets everyone in
+	TLS     *tls.Config    // nil for plain TCP
+	Version string         // Larch's own, for INFO
+	Callers *callers.Board // the node's, which its other APIs share; nil for one of the port's own
 
 	MaxConnections int
 	// MakeRoom, if set, is asked to close another connection for a caller who finds that many, and says if it has.
@@ -93,6 +95,7 @@ func New(cfg Config) *Server {
 	cfg.MaxAnswerBytes = cmp.Or(cfg.MaxAnswerBytes, DefaultMaxAnswerBytes)
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
+	cfg.Callers = cmp.Or(cfg.Callers, new(callers.Board))
 	s := &Server{cfg: cfg, started: time.Now()}
 	s.drainBegun, s.beginDrain = context.WithCancel(context.Background())
 	return s
@@ -115,7 +118,9 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 	}
 	s.connections.Add(1)
 	c := &conn{Conn: client, server: s, acceptedAt: time.Now()}
-	c.session = session{id: s.accepted.Add(1), login: nobody}
+	s.accepted.Add(1)
+	c.listed = s.cfg.Callers.Open(callers.Redis, client.Socket)
+	c.session = session{id: c.listed.Info().ID, login: nobody}
 	c.pipeline = pipeline{inbox: &c.Inbox, connQuota: connQuota{
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}

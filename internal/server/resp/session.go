@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/larchkv/larch/internal/network/auth"
+	"github.com/larchkv/larch/internal/server/callers"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 // session is what a client has told us about itself.
 type session struct {
 	id    int64
-	name  string
+	label callers.Label
 	resp3 bool
 
 	login  *auth.Session // is replaced, and never changed
@@ -58,7 +59,7 @@ func (c *conn) refuseHandshake(refusal string) string {
 var ok = redcon.AppendOK(nil)
 
 func (c *conn) hello(args []string) ([]byte, error) {
-	resp3, name := c.resp3, c.name
+	resp3, name := c.resp3, c.label.Name
 	if len(args) > 0 {
 		if args[0] != "2" && args[0] != "3" {
 			return nil, errors.New("NOPROTO unsupported protocol version; use 2 or 3")
@@ -84,7 +85,7 @@ func (c *conn) hello(args []string) ([]byte, error) {
 		return nil, fmt.Errorf("NOAUTH %w; send it with HELLO 3 AUTH default TOKEN", c.denied)
 	}
 	c.resp3 = resp3
-	c.setName(name)
+	c.setLabel(&c.label.Name, name)
 	return c.describe(), nil
 }
 
@@ -136,16 +137,22 @@ func (c *conn) auth(args []string) ([]byte, error) {
 	}
 	c.login = &login
 	c.grant, c.denied = login.Grant()
-	verdict := make(chan error, 1)
-	c.vouching = verdict
-	login.Vouch(func(err error) {
-		verdict <- err
-		c.Wake()
-	})
+	c.awaitVouch()
 	return ok, nil
 }
 
-// vouched reports whether the command that gave a token may be answered. If no second node would vouch for that, the connection ends.
+// awaitVouch holds back the reply to the present command until a second node has vouched for the connection's token.
+func (c *conn) awaitVouch() {
+	verdict := make(chan error, 1)
+	c.vouching = verdict
+	c.login.Vouch(func(err error) {
+		verdict <- err
+		c.Wake()
+	})
+}
+
+// vouched reports whether the command that called awaitVouch may be answered. If no second node would vouch for the
+// token, the connection ends.
 func (c *conn) vouched() bool {
 	select {
 	case err := <-c.vouching:
@@ -159,7 +166,11 @@ func (c *conn) vouched() bool {
 	}
 }
 
-func (c *conn) setName(name string) { c.name = strings.Clone(name[:min(len(name), maxNameBytes)]) }
+// setLabel sets a field of the connection's label.
+func (c *conn) setLabel(field *string, text string) {
+	*field = strings.Clone(text[:min(len(text), maxNameBytes)])
+	c.listed.SetLabel(c.label)
+}
 
 func (c *conn) quit([]string) ([]byte, error) {
 	c.quitting = true
@@ -190,13 +201,21 @@ func (c *conn) client(args []string) ([]byte, error) {
 	switch sub := strings.ToUpper(args[0]); {
 	case sub == "ID":
 		return redcon.AppendInt(nil, c.id), nil
-	case sub == "GETNAME" && c.name == "":
+	case sub == "GETNAME" && c.label.Name == "":
 		return appendNull(nil, c.resp3), nil
 	case sub == "GETNAME":
-		return appendTexts(nil, c.name), nil
+		return appendTexts(nil, c.label.Name), nil
 	case sub == "SETNAME" && len(args) == 2:
-		c.setName(args[1])
+		c.setLabel(&c.label.Name, args[1])
 		return ok, nil
+	case sub == "SETINFO" && len(args) == 3 && strings.EqualFold(args[1], "LIB-NAME"):
+		c.setLabel(&c.label.Library, args[2])
+		return ok, nil
+	case sub == "SETINFO" && len(args) == 3 && strings.EqualFold(args[1], "LIB-VER"):
+		c.setLabel(&c.label.LibraryVersion, args[2])
+		return ok, nil
+	case sub == "LIST":
+		return c.listClients(args[1:])
 	case sub == "SETINFO", sub == "NO-EVICT", sub == "NO-TOUCH", sub == "TRACKING" && containsFold(args, "OFF"):
 		return ok, nil
 	case sub == "TRACKING":

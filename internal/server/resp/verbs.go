@@ -13,6 +13,7 @@ import (
 
 // verb is a Redis command that the port knows.
 type verb struct {
+	name     string // its key in the table
 	usage    string // its arguments
 	min, max int    // how many
 
@@ -77,10 +78,14 @@ func init() {
 		"ECHO":    {usage: "message", min: 1, max: 1, local: (*conn).ping},
 		"INFO":    {usage: "[section ...]", max: many, local: (*conn).info},
 		"SELECT":  {usage: "0", min: 1, max: 1, local: (*conn).selectDatabase},
-		"CLIENT":  {usage: "ID | GETNAME | SETNAME name | SETINFO name value", min: 1, max: many, local: (*conn).client},
+		"CLIENT":  {usage: "ID | LIST | GETNAME | SETNAME name | SETINFO name value", min: 1, max: many, local: (*conn).client},
+		"SLOWLOG": {usage: "GET [count] | LEN | RESET", min: 1, max: 2, local: (*conn).slowLog},
 		"CONFIG":  {usage: "GET pattern [pattern ...]", min: 2, max: many, local: (*conn).config},
 		"COMMAND": {usage: "[COUNT | LIST | INFO [name ...] | DOCS]", max: many, local: (*conn).commands},
 		"CLUSTER": {max: many, local: (*conn).cluster},
+	}
+	for name, v := range verbs {
+		v.name = name
 	}
 	verbList = listVerbs()
 }

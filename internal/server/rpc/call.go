@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/gate"
+	"github.com/larchkv/larch/internal/server/callers"
 )
 
 const (
@@ -32,6 +33,7 @@ type Call struct {
 	cameBy   gate.Arrival // likewise
 	Deadline time.Time    // zero if it has none
 
+	began    time.Time // when its headers were read
 	conn     *conn
 	stream   uint32
 	method   *method
@@ -141,6 +143,13 @@ func (k *Call) UntilDrain(parent context.Context) (context.Context, context.Canc
 	return ctx, func() {
 		forget()
 		cancel()
+	}
+}
+
+// NoteIfSlow reports a finished command of k's to the slow log, if it was slow.
+func (k *Call) NoteIfSlow(c *command.Call, began, now time.Time) {
+	if took := now.Sub(began); callers.Slow(took) {
+		k.conn.listed.NoteSlowCall(now, c, took)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/transport"
+	"github.com/larchkv/larch/internal/server/callers"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
@@ -47,6 +48,7 @@ type conn struct {
 	*reactor.Conn
 	server            *Server
 	spare             *transport.Spare // nil if it has an ordinary place
+	listed            *callers.Client
 	forgetDrain       func() bool
 	requests, replies quota
 	sizes             Sizes
@@ -83,6 +85,7 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 		Conn: client, server: s, spare: transport.SpareOf(client.Socket.Conn),
 		requests: newQuota(&b.Requests), replies: newQuota(&b.Replies), account: b.Calls.Open(allowanceBytes),
 		calls: map[uint32]*Call{}, caller: Caller{TLS: new(tls.ConnectionState)},
+		listed: s.cfg.Callers.Open(callers.GRPC, client.Socket),
 	}
 	if c.spare != nil {
 		c.spare.OnDisplace(client.HangUp)
@@ -242,6 +245,7 @@ func (c *conn) Stall(_, writing bool) (stall slowclient.Stall) {
 // Close implements reactor.Protocol. A call that is being served keeps its memory until that is over.
 func (c *conn) Close() {
 	c.server.connections.Add(-1)
+	c.listed.Close()
 	c.forgetDrain()
 	c.mu.Lock()
 	c.closeCalls()

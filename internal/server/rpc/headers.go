@@ -166,7 +166,8 @@ func (c *conn) admit(h *headerReader) (*Call, error) {
 	}
 	k := c.newCall(h.stream, m, bytes)
 	k.Session, k.Stamp, k.Deadline = c.caller.Known, c.in.stamp, deadline
-	k.cameBy = c.in.cameBy
+	k.cameBy, k.began = c.in.cameBy, c.Now()
+	c.listed.NoteCommands(k.began, 1, name[strings.LastIndexByte(name, '/')+1:], k.Session.Credential())
 	if m.command == nil {
 		k.metadata = h.metadata()
 	}

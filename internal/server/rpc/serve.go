@@ -66,6 +66,9 @@ func (c *conn) collect() {
 	answered := c.Inbox.Take(c.answered)
 	for _, call := range answered {
 		k := (*Call)(call.Caller.(*routedCall))
+		if k.unprepared == nil { // even if its caller has given up, which a slow command's often has
+			k.NoteIfSlow(call, k.began, c.Now())
+		}
 		if k.endService(); !k.closed {
 			k.replyToCommand()
 		}

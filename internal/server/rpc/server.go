@@ -13,6 +13,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math"
@@ -28,6 +29,7 @@ import (
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/transport"
+	"github.com/larchkv/larch/internal/server/callers"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
@@ -48,6 +50,7 @@ type Config struct {
 	Guard       Guard                       // nil lets everyone in
 	Interceptor grpc.UnaryServerInterceptor // may be nil; it sees no Command
 	Budget      *budget.Budget
+	Callers     *callers.Board // may be nil
 	// These refuse a call for which the budget has no room, and one that has waited too long to be read.
 	NoMemory, Overloaded error
 	MaxRequestBytes      int
@@ -92,6 +95,7 @@ type Server struct {
 
 // NewServer returns a Server with no services.
 func NewServer(cfg Config) *Server {
+	cfg.Callers = cmp.Or(cfg.Callers, new(callers.Board))
 	s := &Server{cfg: cfg, methods: map[string]*method{}, services: map[string]grpc.ServiceInfo{}}
 	if cfg.TLS != nil {
 		s.cfg.TLS = certs.Offering(cfg.TLS, certs.OperatorProtocol, http2.NextProtoTLS)
