@@ -127,6 +127,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [An aged node makes a quarter of the garbage, and looks in fewer runs](the-fortieth-minute.md) | We thought that a run costs a look-up 25 ns, and that the generator grows dearer with age. |
 | [An aged node's tail comes from collections and bursts of expiries](the-aged-tail.md) | We thought that a sync which keeps its processor wastes it, and that a marking takes only a quarter of a node. |
 | [A read of many keys starts all its calls together](reads-of-many-keys.md) | We took rounds for the cause, and on a quiet machine there were none. |
+| [The trees stay, and a store-sized range asks them less](trees-of-a-store.md) | We expected 11 µs from giving followers the pool. It is full, and what they take, leaders lose. |
 
 ## Overload and memory
 
@@ -141,6 +142,8 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [The Redis port leaves refusing to the router](refusing-redis-streams.md) | We expected a refusal in the port to cost next to nothing. |
 | [A node refuses only while it has other work, and a busy range returns to its fast path](refusing-without-idling.md) | We steered two queues with one limit, by a wait that refusing does not shorten. |
 | [Chores take what callers leave of a node](chores.md) | We took an import for the cause of a stall that came from the export before it. |
+| [Bulk writes take turns at the disk](stalls.md) | We believed that starting each write-back early kept the log's syncs short. Nothing waited for it. |
+| [An overloaded node takes only what its followers can apply](admitting-carts.md) | Short turns for followers looked like a gain of a quarter, and were a loan. |
 
 ## Clients and APIs
 
