@@ -19,7 +19,7 @@ var verbs = [256]string{
 
 	command.CartGet: "CART.GET", command.CartReserve: "CART.RESERVE", command.CartSource: "CART.SOURCE",
 	command.CartExtend: "CART.EXTEND", command.CartCommit: "CART.COMMIT", command.CartSell: "CART.SELL",
-	command.CartRelease: "CART.RELEASE", command.CartAbandon: "CART.RELEASE",
+	command.CartRelease: "CART.RELEASE", command.CartAbandon: "CART.RELEASE", command.CartScan: "CART.LIST",
 
 	command.StockLoad: "IMPORT", command.LoadCheck: "IMPORT", command.ScanAt: "EXPORT",
 }
