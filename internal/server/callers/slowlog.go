@@ -171,16 +171,16 @@ type Command struct {
 // Slow reports whether a command that took so long belongs in the log. It is all that a quick command costs.
 func Slow(took time.Duration) bool { return took >= observe.SlowAfter }
 
-// NoteSlowCall is NoteSlow for a finished call, which waited for nothing else.
-func (c *Client) NoteSlowCall(now time.Time, call *command.Call, took time.Duration) {
+// CommandOf describes a finished call that waited for nothing else. Its caller's credential is given apart, since a
+// host takes that off a call once it has been vouched for.
+func CommandOf(call *command.Call, by command.Credential, took time.Duration) Command {
 	slow := Command{
-		Verb: VerbOf(call.Commands[0].Op), Key: call.Key, Status: call.Status, By: call.Credential,
-		Took: took, Spent: call.Spent,
+		Verb: VerbOf(call.Commands[0].Op), Key: call.Key, Status: call.Status, By: by, Took: took, Spent: call.Spent,
 	}
 	if call.Status == command.Done && len(call.Results) > 0 {
 		slow.Code = call.Results[0].Code
 	}
-	c.NoteSlow(now, &slow)
+	return slow
 }
 
 // NoteSlow records a command of c's that was Slow.

@@ -79,7 +79,7 @@ func BenchmarkReports(b *testing.B) {
 	b.Run("flood", func(b *testing.B) {
 		call := &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockGet}}}}
 		for b.Loop() {
-			c.NoteSlowCall(now, call, time.Second)
+			c.NoteSlow(now, new(CommandOf(call, by, time.Second)))
 		}
 	})
 }

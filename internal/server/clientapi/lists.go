@@ -86,11 +86,11 @@ func (s *service) StockGetMany(ctx context.Context, in *larchpb.KeysRequest) (*l
 	}
 	began := time.Now()
 	if err := a.await(ctx, calls...); err != nil {
-		a.noteAbandoned(calls[0], began)
+		a.noteAbandoned(calls[0], len(calls)-1, began)
 		return nil, err
 	}
 	if len(calls) > 0 {
-		a.call.NoteIfSlow(calls[0], began, time.Now())
+		a.call.NoteIfSlow(calls[0], len(calls)-1, began, time.Now())
 	}
 	out := &larchpb.StockGetManyResponse{Stocks: make([]*larchpb.Stock, len(calls))}
 	for i, c := range calls {

@@ -44,9 +44,9 @@ func (a callAccess) read(ctx context.Context, c *command.Call) (command.Result, 
 	began := time.Now()
 	defer func() {
 		if ctx.Err() != nil {
-			a.noteAbandoned(c, began)
+			a.noteAbandoned(c, 0, began)
 		} else {
-			k.NoteIfSlow(c, began, time.Now())
+			k.NoteIfSlow(c, 0, began, time.Now())
 		}
 	}()
 	var giveUpAt time.Time // on a leader
@@ -94,9 +94,10 @@ func (a callAccess) read(ctx context.Context, c *command.Call) (command.Result, 
 }
 
 // noteAbandoned tells the slow log of a call whose caller has given up. The router may still be writing its reply.
-func (a callAccess) noteAbandoned(c *command.Call, began time.Time) {
-	asked := command.Request{Key: c.Key, Commands: c.Commands, Credential: c.Credential}
-	a.call.NoteIfSlow(&command.Call{Request: asked, Reply: command.Reply{Status: command.Unavailable}}, began, time.Now())
+func (a callAccess) noteAbandoned(c *command.Call, moreKeys int, began time.Time) {
+	var unanswered command.Call
+	unanswered.Key, unanswered.Commands, unanswered.Status = c.Key, c.Commands, command.Unavailable
+	a.call.NoteIfSlow(&unanswered, moreKeys, began, time.Now())
 }
 
 // awaitLeader reports whether the range of a key, which has refused c, serves a small read in time.

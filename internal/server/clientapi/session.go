@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/stream"
@@ -29,10 +30,11 @@ type session struct {
 	conn     *reactor.Conn
 	streams  *Streams
 	in       *stream.Reader
-	server   *call.Server    // nil unless the client was welcome
-	listed   *callers.Client // likewise
-	standing Standing        // nil if anyone may do anything
-	access   access          // as last judged
+	server   *call.Server       // nil unless the client was welcome
+	listed   *callers.Client    // likewise
+	token    command.Credential // by which the slow log knows the client
+	standing Standing           // nil if anyone may do anything
+	access   access             // as last judged
 
 	account budget.Account   // for the server's calls, and the messages that they lie in
 	latest  int              // bytes of the latest message, which is counted with the connection, or has the claim

@@ -93,8 +93,8 @@ func (st *session) check(q *command.Request) (status command.Status, reason stri
 
 // Submit implements command.Submitter, for the session's server.
 func (st *session) Submit(calls []*command.Call) {
-	last := calls[len(calls)-1]
-	st.listed.NoteCommands(st.conn.Now(), len(calls), callers.VerbOf(last.Commands[0].Op), last.Credential)
+	lastOp := calls[len(calls)-1].Commands[0].Op
+	st.listed.NoteCommands(st.conn.Now(), len(calls), callers.VerbOf(lastOp), st.token)
 	st.conn.Submit((*nodeHost)(st.access.Node), calls)
 }
 
@@ -105,7 +105,8 @@ func (st *session) list() {
 		st.standing()(&probe)
 	}
 	st.listed = cmp.Or(st.streams.Callers, new(callers.Board)).Open(callers.Go, st.conn.Socket)
-	st.listed.NoteCommands(time.Now(), 0, "", probe.Credential)
+	st.token = probe.Credential
+	st.listed.NoteCommands(time.Now(), 0, "", st.token)
 }
 
 // noteSlow reports the slow ones of some finished calls. The client does its own routing, so a call's time here begins
@@ -118,7 +119,7 @@ func (st *session) noteSlow(calls []*command.Call) {
 			if wall.IsZero() {
 				wall = time.Now()
 			}
-			st.listed.NoteSlowCall(wall, c, took)
+			st.listed.NoteSlow(wall, new(callers.CommandOf(c, st.token, took)))
 		}
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/server/callers"
 )
 
 func TestTheSlowLogKeepsTheLatestInOrder(t *testing.T) {
+	const keptSlowRecords = 1024
 	m := newMetrics("test")
 	for writes := range keptSlowRecords + 10 {
 		m.SlowEntry(observe.SlowEntry{Range: 7, Writes: writes, Queue: time.Millisecond, Replicate: 30 * time.Millisecond})
@@ -18,10 +20,10 @@ func TestTheSlowLogKeepsTheLatestInOrder(t *testing.T) {
 	m.Took(observe.Sync, 29*time.Millisecond)
 
 	page := httptest.NewRecorder()
-	m.slowLog.ServeHTTP(page, nil)
-	var records []slowRecord
+	m.callers.Slow.ServeHTTP(page, nil)
+	var records []callers.Record
 	for in := json.NewDecoder(page.Body); in.More(); {
-		var r slowRecord
+		var r callers.Record
 		if err := in.Decode(&r); err != nil {
 			t.Fatal(err)
 		}

@@ -146,10 +146,12 @@ func (k *Call) UntilDrain(parent context.Context) (context.Context, context.Canc
 	}
 }
 
-// NoteIfSlow reports a finished command of k's to the slow log, if it was slow.
-func (k *Call) NoteIfSlow(c *command.Call, began, now time.Time) {
-	if took := now.Sub(began); callers.Slow(took) {
-		k.conn.listed.NoteSlowCall(now, c, took)
+// NoteIfSlow reports a finished command of k's to the slow log, if it was slow. It is the first of 1 + moreKeys.
+func (k *Call) NoteIfSlow(c *command.Call, moreKeys int, began, now time.Time) {
+	if took := now.Sub(began); callers.Slow(took) && len(c.Commands) > 0 {
+		slow := callers.CommandOf(c, k.Session.Credential(), took)
+		slow.MoreKeys = moreKeys
+		k.conn.listed.NoteSlow(now, &slow)
 	}
 }
 

@@ -67,7 +67,7 @@ func (c *conn) collect() {
 	for _, call := range answered {
 		k := (*Call)(call.Caller.(*routedCall))
 		if k.unprepared == nil { // even if its caller has given up, which a slow command's often has
-			k.NoteIfSlow(call, k.began, c.Now())
+			k.NoteIfSlow(call, 0, k.began, c.Now())
 		}
 		if k.endService(); !k.closed {
 			k.replyToCommand()
