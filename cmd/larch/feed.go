@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"time"
+	"unicode/utf8"
 
 	"github.com/larchkv/larch/client"
 )
@@ -64,7 +65,7 @@ func (c *feedReadCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return c.print(fields{"cursor": cursor, "events": eventFields(events)}, func() {
+		return c.print(fields{"cursor": cursor, "events": eventsJSON(events)}, func() {
 			printEvents(events)
 			fmt.Fprintf(stdout, "\nNext cursor: %s\n", cursor)
 		})
@@ -87,18 +88,44 @@ func (c *stockHistoryCmd) Run(ctx context.Context) error {
 			}
 			events = append(events, e)
 		}
-		return c.print(eventFields(events), func() { printEvents(events) })
+		return c.print(eventsJSON(events), func() { printEvents(events) })
 	})
 }
 
-func eventFields(events []client.Event) []fields {
-	all := make([]fields, len(events))
-	for i, e := range events {
-		f := fields{
-			"time": e.Time, "wall_ms": e.Wall.UnixMilli(), "kind": e.Kind, "on_hand_delta": e.OnHandDelta,
-			"held_delta": e.HeldDelta, "on_hand": e.OnHand, "held": e.Held, "shortfall": e.Shortfall,
+// eventJSON is an event for programs. It is no map, as other outputs are, since a follower prints millions of them.
+type eventJSON struct {
+	Key         *string `json:"key,omitempty"`
+	KeyBytes    []byte  `json:"key_base64,omitempty"`
+	Time        int64   `json:"time"`
+	WallMillis  int64   `json:"wall_ms"`
+	Kind        string  `json:"kind"`
+	ID          *string `json:"id,omitempty"`
+	IDBytes     []byte  `json:"id_base64,omitempty"`
+	OnHandDelta int64   `json:"on_hand_delta"`
+	HeldDelta   int64   `json:"held_delta"`
+	OnHand      int64   `json:"on_hand"`
+	Held        int64   `json:"held"`
+	Shortfall   int64   `json:"shortfall"`
+}
+
+// textOrBytes is withBytes for a pair of a struct's fields.
+func textOrBytes(text *string) (*string, []byte) {
+	if utf8.ValidString(*text) {
+		return text, nil
+	}
+	return nil, []byte(*text)
+}
+
+func eventsJSON(events []client.Event) []eventJSON {
+	all := make([]eventJSON, len(events))
+	for i := range events {
+		e, out := &events[i], &all[i]
+		*out = eventJSON{
+			Time: e.Time, WallMillis: e.Wall.UnixMilli(), Kind: e.Kind, OnHandDelta: e.OnHandDelta,
+			HeldDelta: e.HeldDelta, OnHand: e.OnHand, Held: e.Held, Shortfall: e.Shortfall,
 		}
-		all[i] = withBytes(withBytes(f, "key", []byte(e.Key)), "id", []byte(e.ID))
+		out.Key, out.KeyBytes = textOrBytes(&e.Key)
+		out.ID, out.IDBytes = textOrBytes(&e.ID)
 	}
 	return all
 }

@@ -154,8 +154,9 @@ func (c *feedFollowCmd) linesOf(events []client.Event) ([]byte, error) {
 	}
 	encoder := json.NewEncoder(&lines)
 	encoder.SetEscapeHTML(false)
-	for _, event := range eventFields(events) {
-		if err := encoder.Encode(event); err != nil {
+	all := eventsJSON(events)
+	for i := range all {
+		if err := encoder.Encode(&all[i]); err != nil {
 			return nil, err
 		}
 	}

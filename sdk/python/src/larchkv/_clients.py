@@ -158,7 +158,9 @@ class AsyncClient(_BaseClient):
         self._check_loop()
         return await send_batch(self._runtime, self._nodes, commands, self._timeout(timeout), ordered)
 
-    async def feed(self, cursor: str, *, limit: int | None = None, crosses: int | None = None) -> AsyncIterator[FeedPage]:
+    async def feed(
+        self, cursor: str, *, limit: int | None = None, crosses: int | None = None
+    ) -> AsyncIterator[FeedPage]:
         """Is like `Client.feed`."""
         while True:
             page = await self.feed_read(cursor, limit=limit, wait_ms=FEED_WAIT_MS, crosses=crosses)
