@@ -72,7 +72,7 @@ func (r *run) requireRulesFollowed() {
 			}
 		}
 		for _, d := range r.Ranges()[1:] {
-			if err := r.breaksRules(d, version); err != nil && !r.awaitsMending(d) {
+			if err := r.breaksRules(d, version); err != nil {
 				return err
 			}
 		}
@@ -99,17 +99,19 @@ func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
 	if leader == nil || leader.Member().Directory.Fleet().RulesVersion != version {
 		return fmt.Errorf("r%d has no leader with the latest rules", d.ID)
 	}
-	if len(leader.Member().Directory.Fleet().Shortfalls()) > 0 {
-		return nil // a region has lost its last node for good, and status says which rule cannot be met
+	// If a region has lost its last node for good, status says which rule cannot be met. Groups still stay together.
+	fleet := leader.Member().Directory.Fleet()
+	rules, canBeMet := fleet.Rules, len(fleet.Shortfalls()) == 0
+	if homes := rules.Of(d.Span).Home; canBeMet && len(homes) > 0 && leader.Region() != homes[0] {
+		return fmt.Errorf("%v is led by %v, and its homes are %v", d, leader, homes)
 	}
-	if progress := leader.Member().RuleProgress(); !progress.Follows(d) {
+	if r.awaitsMending(d) {
+		return nil
+	}
+	if progress := leader.Member().RuleProgress(); canBeMet && !progress.Follows(d) {
 		return fmt.Errorf("%v does not follow the rules: %v", d, progress.Obstacle)
 	}
 	// The rest does not rely on the leader's judgement. Where no rule's prefix begins or ends, a group goes on.
-	rules := leader.Member().Directory.Fleet().Rules
-	if homes := rules.Of(d.Span).Home; len(homes) > 0 && leader.Region() != homes[0] {
-		return fmt.Errorf("%v is led by %v, and its homes are %v", d, leader, homes)
-	}
 	group := rules.At(d.Start).Group
 	endsAMatch := strings.HasSuffix(d.Start, "0") &&
 		!rules.At(strings.TrimSuffix(d.Start, "0")+"/").Equal(rules.At(d.Start))
