@@ -150,7 +150,6 @@ func TestAnOverloadThatAllNodesShareMovesNothing(t *testing.T) {
 	for i := range c.limits {
 		c.limits[i] = nodeRate / 2
 	}
-	c.Run(5 * time.Second) // in which the nodes find out
 	moves := c.count(observe.MembersChanged)
 	if elections := c.watch(time.Minute); elections > 0 || c.count(observe.MembersChanged) != moves {
 		t.Error("ranges were moved")
