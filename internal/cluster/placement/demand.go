@@ -99,7 +99,11 @@ func (v *View) Misplacement(r *Range) error {
 	if len(voters) > maxReplicas || !d.allows(voters) || !d.isSurvivedBy(voters) {
 		return errMisplaced
 	}
-	if slices.ContainsFunc(voters, func(id keyspace.NodeID) bool { return v.isNearerHome(r, id) && !v.isFull(id) }) {
+	shouldLead := func(id keyspace.NodeID) bool {
+		entry, _ := v.Fleet.Node(id)
+		return v.isNearerHome(r, id) && !v.isFull(id) && entry.State != directory.Draining
+	}
+	if slices.ContainsFunc(voters, shouldLead) {
 		return errAwayFromHome
 	}
 	return nil

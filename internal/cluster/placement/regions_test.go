@@ -204,3 +204,14 @@ func TestTheNodesOfEachHomeLeadAlike(t *testing.T) {
 		}
 	}
 }
+
+// The only node of a region keeps its replicas while it is draining, but is given no leadership.
+func TestARangeDoesNotWaitForAHomeThatIsDraining(t *testing.T) {
+	for state, want := range map[directory.State]error{directory.Active: errAwayFromHome, directory.Draining: nil} {
+		f := ruled(regionalFleet(3, 1, 1, 1), homeIn("west", "central"))
+		f.Nodes[2].State = state
+		if got := wholeView(f, 2).Misplacement(under(0, Copyset{1, 2, 3})); got != want {
+			t.Errorf("with its first home %v, a range that is led from its second has the obstacle %v", state, got)
+		}
+	}
+}

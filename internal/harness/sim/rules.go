@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
@@ -102,7 +103,13 @@ func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
 	// If a region has lost its last node for good, status says which rule cannot be met. Groups still stay together.
 	fleet := leader.Member().Directory.Fleet()
 	rules, canBeMet := fleet.Rules, len(fleet.Shortfalls()) == 0
-	if homes := rules.Of(d.Span).Home; canBeMet && len(homes) > 0 && leader.Region() != homes[0] {
+	homes := slices.DeleteFunc(slices.Clone(rules.Of(d.Span).Home), func(region string) bool {
+		// An operator's undrain can be lost in a fault, and a region cannot lead while all its nodes are draining.
+		return !slices.ContainsFunc(fleet.Nodes, func(n directory.Node) bool {
+			return n.Region == region && n.State == directory.Active
+		})
+	})
+	if canBeMet && len(homes) > 0 && leader.Region() != homes[0] {
 		return fmt.Errorf("%v is led by %v, and its homes are %v", d, leader, homes)
 	}
 	if r.awaitsMending(d) {
