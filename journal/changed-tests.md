@@ -578,22 +578,43 @@ A fourth review checked those two, and tightened both. Nobody has checked its ti
 
 ## With local carts, rules and regions
 
-| Test | Change |
-|---|---|
-| The simulator's shoppers | Half of their visits stay in one aisle, so that some carts are local. Plans draw more settings, so every seed has another run. |
-| The simulator's `requireRulesFollowed` | **Looser in three ways**, soon after it was written. It excuses a merge that is refused for a recent recovery, a boundary where a nested rule's placement ends, and a rule whose region has lost its last node. |
-| `TestASplitAtTheStoresKeepsEachOnesCartsWithItsKeys` | The first store has a boundary too, so each is expected one range later. |
-| `TestLarchmontIsLoadedOnceAndCheckedInEveryRun` | It drops `--split-stores`, since the default does that. |
-| `TestStatusWarnsBeforeIDsOutgrowTheDiskAndAShorterWindowFreesAFullOne` | It waited for any warning, and now for the one about ids, since the history's comes first. |
-| `TestAPacerSavesNothingUp` | Deleted with the pacer. `TestBytesAreLimitedAndNoneAreSavedUp` holds the same rule for chores. |
-| `TestCallersDoNotQueueBehindARouterThatIsHeldUp` | It also starts a release, which must get through. |
-| `TestANodeThatIsSlowOnlyWhileItLeadsIsTriedLessAndLessOften` | It tested probation, which is gone. Its replacement allows one withdrawal, where it allowed five. |
-| `TestAStoppingLeaderAwaitsItsTurnOnlyWhileItIsBusy` | Deleted. The turns moved to the rebalancer, whose three tests of the handover replace it. |
-| `TestAPlannedStopOfABusyNodeRefusesNothing` | It was expected to fail at 80% of three nodes' capacity, which two cannot carry. It must now pass at 60%. The known issue stays until real nodes show the same. |
-| The new tests of coming to rest | **Loosened** after they failed on other seeds: 6 elections in the second minute, and not none; a share within 0.08, and not 0.05. |
-| The new audit of survival | **Loosened** after three seeds failed: it passes over a move that was planned before its leader knew the regions. |
+Independent reviews judged these. *Tried* means that the review ran it.
 
-An independent review judged those of storage. It also ran mixed clusters with 1b15e70e, rollbacks, and the folders and backups of each release, and found no fault.
+### Looser, or not what it claims
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `TestAPlannedStopOfABusyNodeRefusesNothing` | Its load fell from 80% to 60% of three nodes, and it must now pass. | The old test was wrong, since two nodes cannot carry 120%. But the new one also passes on 9d56d0d5, so it shows no fix, and at the old load 24,217 reads are still refused. Tried. `busy-stop-refuses` is open, and no longer has a test that is expected to fail. |
+| `TestAStoppingNodeSharesOutItsLoadInTurnsAndByCapacity` | Its share may be off by 0.05, not 0.03. Its check that the heirs need not even out afterwards was deleted. | **Looser.** The deleted check fails on the committed seed, and on two of six others; the old share holds on all seven. Tried. The manual promises only the voter with the most room, so no promise is lost, but the check was dropped and not replaced. |
+| `TestAnOverloadThatAllNodesShareMovesNothing` | It came to ignore the first 5 s. | Looser without need, against the manual's "nothing moves". The old form passes on seven seeds of seven. Put back. Tried. |
+| `TestUnequalNodesComeToRest` | It allows elections for half the nodes in the second minute, and not none. | **Looser.** The manual promises no zero, and reports 0 to 3, so a limit of 3 or 4 would fit it better than 6. At 120 nodes it allows 60, where 2 were seen. The old form passes on the committed seed. Tried. |
+| `TestANodeThatLosesHalfItsCoresLeadsHalfAsMuchAsTheOthers` | Its share may be off by 0.08, not 0.05. | Looser, with reason: one store has up to 0.1, and one seed of seven gives 0.14 for 0.20. Tried. A node that sheds nothing, at 0.33, still fails. |
+| `requireRulesFollowed`: a recent recovery | It excuses a merge that is refused for that. | The old check was wrong by the manual. But the excuse also covered a missing leader, old rules and a leader away from home. Narrowed. |
+| `requireRulesFollowed`: a rule that cannot be met | It then returned at once. | The old check was wrong for homes. But any shortfall turned off the check of every group, which the manual still promises. Narrowed. Both narrowed checks pass on 136 of 137 regional seeds; seed 780 fails for another cause. Tried. |
+| `requireRulesFollowed`: a nested placement's end | It excuses that boundary. | The old check was wrong: ranges split wherever the home or the survival changes. Nothing else is excused. |
+| `requireRulesFollowed`: a draining home | It passes over a home whose nodes are all draining. | Looser, and made by this review, so not checked by another. The manual promises only the first home that can lead. |
+| The audit of survival | It passes over a step from a descriptor that was seen before, or within 1 s after, its members first knew the regions. | Looser only at that one moment of a run, and right: the manual says that regions count only from then. |
+| The simulator's shoppers | Half of the visits keep to one aisle. | No check is looser, and local carts are now reached. But about half as many carts cross ranges in each seed, and in `larch chaos`, which shares the shoppers. |
+
+### As strict as before, or stricter
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `checkEveryCut` | It judges after the last change of each logical time, and also compares rows with embedded lines. | As strict for every cut that a restore can make, and stricter for embedded lines. |
+| Scenarios `recover-completes-a-sale` and `recover-mends-after-a-recount` | A local line holds 1, not 4, before the mend. | As strict. The line is now applied with its record, and the counts after the mend are unchanged. |
+| `TestANodeThatIsSlowOnlyWhileItLeadsIsTriedLessAndLessOften` | Probation is gone. Its successor has a node that can bear three ranges. | Stricter there. A node that is slow with even one leadership is no longer tried by it. |
+| `TestAStoppingLeaderAwaitsItsTurnOnlyWhileItIsBusy` | Deleted. | Both halves are held by the tests of the handover: an idle node leaves at once, and a busy one in turns. |
+| `TestRoundTripsDoNotKeepADistantVoterBehindForAMinute`, `TestThePaceDoesNotKeepAVoterBehindForAMinute` | The first is replaced, and the second has moved. | Stricter, and unchanged. The replacement has a learner and a true delay, a limit of 3 s, and compares checksums. |
+| `TestALostRegionIsReplacedByAddingNodesAndRemovingItsOwn` | It now follows the manual's steps, on nine nodes. | Stricter for those. It no longer tries a removal while a rule still names the lost home. |
+| `TestAPlannedStopOnSlowDisksLeavesWritesWithinTheirDeadlines` | It adds syncs of 400 ms. | Stricter. That case passes on 9d56d0d5 too. Tried. |
+| `TestStatusWarnsBeforeIDsOutgrowTheDiskAndAShorterWindowFreesAFullOne` | It waits for the warning about ids. | Stricter. |
+| `TestLarchmontIsLoadedOnceAndCheckedInEveryRun`, `TestTheRecipesWorkAsWritten`, `TestAPowerCutWhileANodeIsRefilledHealsByItself`, `TestALeaderKeepsNoEntriesThatItHasSentToCatchUp`, the tests of liveness, and the fixtures of admission and snapshots | They follow a flag, a name or a prefix. | As strict. |
+
+Nobody has judged `TestAPacerSavesNothingUp`, which went with its pacer, or `TestCallersDoNotQueueBehindARouterThatIsHeldUp`, which now also starts a release.
+
+### Storage
+
+This review also ran mixed clusters with 1b15e70e, rollbacks, and the folders and backups of each release, and found no fault.
 
 | Test | What changed, and why | Verdict |
 |---|---|---|

@@ -13,7 +13,7 @@ import (
 
 // benchRegionFlags go with --regions, under which the larchmont profile's stores take the regions in turn as homes.
 type benchRegionFlags struct {
-	Survive string `group:"Regions" help:"What each store must survive the loss of: a region, or only a zone of its home." enum:",region,zone" default:""`
+	Survive string `group:"Regions" help:"What each store must survive the loss of: a region, or only a zone of its home." enum:",region,zone" default:"" env:"-"`
 }
 
 func (c *benchCmd) validateRegions() error {

@@ -16,7 +16,7 @@ import (
 func TestEveryFlagHasHelpAndAVariable(t *testing.T) {
 	withoutVariable := []string{
 		"help", "yes", "moved", "excuse", "cancel", "restored", "new-cluster", "clones",
-		"empty-lost-keys", "silence", "mend-carts", "keep", "keep-tokens", "wiped",
+		"empty-lost-keys", "silence", "mend-carts", "keep", "keep-tokens", "wiped", "together", "home", "survive",
 	}
 	_ = kong.Visit(newParser().Model, func(node kong.Visitable, next kong.Next) error {
 		if flag, ok := node.(*kong.Flag); ok {

@@ -33,7 +33,7 @@ func TestRecoverReleasesStrayLinesAndNamesBrokenCarts(t *testing.T) {
 	c.verb("split " + strings.Join(stores[1:], " ")).prints()
 	forEach("STOCK.ADD STORE/k 100 first -> 100")
 	forEach("CART.RESERVE STORE/cart 1 600000 " + strings.Join(stores, "/k 1 ") + "/k 1 -> OK")
-	c.verb("verify").prints("in 64 lines")
+	c.verb("verify").prints("with 64 lines stored apart")
 
 	lost, kept := c.Node(1), c.Node(0)
 	eventually(t, func() error {

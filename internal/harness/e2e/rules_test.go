@@ -48,7 +48,8 @@ func TestRulesAreSetListedAndRemoved(t *testing.T) {
 	for line, why := range map[string]string{
 		"set a/": "at least one of", "set a/*b/ --together": "a slash must follow", "set a/ --survive planet": "region",
 		"set a/ --home east,east": "twice", "set a/ --together --home=": "needs a name", "remove a/": "no rule",
-		"set a/ --home nowhere": "region", "set " + strings.Repeat("a", 600) + " --together": "at most 512",
+		"set a/ --home east --home east": "twice",
+		"set a/ --home nowhere":          "region", "set " + strings.Repeat("a", 600) + " --together": "at most 512",
 	} {
 		c.verb("rule " + line).fails(why)
 	}
