@@ -16,4 +16,10 @@ var _ = register([]bug{
 	{name: "sourcing-takes-safety-stock", unit: "statemachine/apply", edits: []edit{
 		{cartSource, "s.Row.Available()-w.Keep", "s.Row.Available()"},
 	}},
+	{name: "new-range-passes-for-an-old-format", unit: "multiraft/host", edits: []edit{
+		{"multiraft/host/upgrade.go", "has == 0 || formats.Version(b.host.wantedFormat.Load()) >= needs", "has > needs"},
+	}},
+	{name: "listing-shows-an-unsettled-cart", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/listcarts.go", "return !r.Settled() || r.Expiry() < l.overdue", "return r.Expiry() < l.overdue"},
+	}},
 })
