@@ -33,7 +33,7 @@ func (c *Client) CartSource(
 
 // CartSource fills Allocation.
 func CartSource(name string, version int64, ttl time.Duration, lines ...SourceLine) Op {
-	encoded := make([]byte, 0, 512) // on the stack, and enough for most carts
+	encoded := make([]byte, 0, command.UsualSourceBytes) // on the stack
 	// The encoding stops at one key too many, for which the command is refused.
 	for room := MaxCartLines + 1; len(lines) > 0 && room > 0; lines = lines[1:] {
 		given := &lines[0]

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -19,6 +21,9 @@ type SourceLine struct {
 	Keep     int64 // it takes no unit that would leave fewer than this available on a key
 	Keys     []string
 }
+
+// UsualSourceBytes is enough for the Value of most CartSources.
+const UsualSourceBytes = 2 << 10
 
 // AppendSourceLines adds lines to the Value of a CartSource.
 func AppendSourceLines(b []byte, lines ...SourceLine) []byte {
@@ -35,21 +40,25 @@ func AppendSourceLines(b []byte, lines ...SourceLine) []byte {
 // The keys lie in encoded, and each line's slice of them is valid only until the next line.
 func SourceLines(encoded string) iter.Seq2[int, SourceLine] {
 	return func(yield func(int, SourceLine) bool) {
-		var few [16]string
-		l := SourceLine{Keys: few[:0]}
+		l := SourceLine{Keys: make([]string, 0, usualSourceKeys)}
 		for in, index := wire.ReadString(encoded), 0; in.More(); index++ {
-			if l.read(&in); in.Err() != nil || !yield(index, l) {
+			if l = readSourceLine(&in, l.Keys[:0]); in.Err() != nil || !yield(index, l) {
 				return
 			}
 		}
 	}
 }
 
-func (l *SourceLine) read(in *wire.Reader) {
-	l.Quantity, l.Min, l.Keep, l.Keys = in.Int(), in.Int(), in.Int(), l.Keys[:0]
+// usualSourceKeys is as many keys as most lines have at most.
+const usualSourceKeys = 16
+
+// readSourceLine decodes a line, and appends its keys to scratch.
+func readSourceLine(in *wire.Reader, scratch []string) SourceLine {
+	l := SourceLine{Quantity: in.Int(), Min: in.Int(), Keep: in.Int(), Keys: scratch}
 	for range in.Len() {
 		l.Keys = append(l.Keys, in.Text())
 	}
+	return l
 }
 
 // NamedKeys yields each key that a cart's command names, with the place, from 1, of its line.
@@ -58,20 +67,19 @@ func (c *Command) NamedKeys() iter.Seq2[int, string] { return c.lineKeys(MaxCart
 // FirstKeys is NamedKeys without those that a CartSource needs only if an earlier key is short.
 func (c *Command) FirstKeys() iter.Seq2[int, string] { return c.lineKeys(1) }
 
+// lineKeys reads the encoding itself, since every replica calls it for every cart, and nested iterators would allocate.
 func (c *Command) lineKeys(mostOfLine int) iter.Seq2[int, string] {
 	return func(yield func(int, string) bool) {
-		if c.Op != CartSource {
-			line := 0
-			for key := range c.Lines() {
-				if line++; !yield(line, key) {
-					return
-				}
+		var few [usualSourceKeys]string
+		for in, line := wire.ReadString(c.Value), 1; in.More(); line++ {
+			keys := few[:1]
+			if c.Op == CartSource {
+				keys = readSourceLine(&in, few[:0]).Keys
+			} else {
+				keys[0], _ = in.Text(), in.Int()
 			}
-			return
-		}
-		for index, l := range SourceLines(c.Value) {
-			for _, key := range l.Keys[:min(len(l.Keys), mostOfLine)] {
-				if !yield(index+1, key) {
+			for _, key := range keys[:min(len(keys), mostOfLine)] {
+				if in.Err() != nil || !yield(line, key) {
 					return
 				}
 			}
@@ -79,11 +87,14 @@ func (c *Command) lineKeys(mostOfLine int) iter.Seq2[int, string] {
 	}
 }
 
+// validateSourceLines runs at each hop of a command, which may name many keys that it will never need. So it looks for
+// a repeated key by sorting hashes, which allocates nothing, and makes a map only if two of those are equal.
 func (c *Command) validateSourceLines() error {
-	var l SourceLine
-	lineOf := map[string]int{}
+	hashes := make([]uint64, 0, MaxCartLines)
 	for in, n := wire.ReadString(c.Value), 1; in.More(); n++ {
-		switch l.read(&in); {
+		var few [usualSourceKeys]string
+		l := readSourceLine(&in, few[:0])
+		switch {
 		case in.Err() != nil:
 			return fmt.Errorf("line %d is malformed", n)
 		case l.Quantity < 1:
@@ -94,18 +105,25 @@ func (c *Command) validateSourceLines() error {
 			return fmt.Errorf("the units that line %d keeps must not be negative", n)
 		case len(l.Keys) == 0:
 			return fmt.Errorf("line %d needs at least one key to take from", n)
-		case len(lineOf)+len(l.Keys) > MaxCartLines:
+		case len(hashes)+len(l.Keys) > MaxCartLines:
 			return ErrTooManySources
 		}
 		for _, key := range l.Keys {
 			if key == "" || len(key) > MaxKeyBytes {
 				return fmt.Errorf("each key of line %d must be 1 to %d bytes long, not %d", n, MaxKeyBytes, len(key))
 			}
-			if earlier := lineOf[key]; earlier != 0 {
-				return fmt.Errorf("line %d names %q, as line %d has already; name each key once", n, strings.Clone(key), earlier)
-			}
-			lineOf[key] = n
+			hashes = append(hashes, xxh3.HashString(key))
 		}
+	}
+	if slices.Sort(hashes); len(slices.Compact(hashes)) == len(hashes) {
+		return nil
+	}
+	lineOf := map[string]int{}
+	for n, key := range c.NamedKeys() {
+		if earlier := lineOf[key]; earlier != 0 {
+			return fmt.Errorf("line %d names %q, as line %d has already; name each key once", n, strings.Clone(key), earlier)
+		}
+		lineOf[key] = n
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ const sourceUsage = "cart version ttl_ms [" + command.SourceLineUsage + "] ..."
 func parseSource(t *task, args []string) error {
 	version, badVersion := integer(args[1], "the version")
 	ttl, badTTL := integer(args[2], "the ttl")
-	encoded := make([]byte, 0, 512) // on the stack, and enough for most carts
+	encoded := make([]byte, 0, command.UsualSourceBytes) // on the stack
 	badLines := command.ParseSourceLines(args[3:], integer, func(l command.SourceLine) {
 		encoded = command.AppendSourceLines(encoded, l)
 	})

@@ -28,7 +28,8 @@ type planLine struct {
 }
 
 func (l *planLine) append(b []byte) []byte {
-	return wire.Bytes(wire.Len(wire.Len(b, l.first), l.passed), command.AppendSourceLines(nil, l.SourceLine))
+	line := command.AppendSourceLines(make([]byte, 0, 1024), l.SourceLine) // on the stack, and enough for most lines
+	return wire.Bytes(wire.Len(wire.Len(b, l.first), l.passed), line)
 }
 
 // plan decodes the lines that are not done.
@@ -47,7 +48,7 @@ func (r *Record) plan() (lines []planLine) {
 
 // beginPlan has each of a command's lines turn to its first key.
 func (r *Record) beginPlan(encoded string) {
-	var plan []byte
+	plan := make([]byte, 0, len(encoded)+len(encoded)/4) // which leaves room for the counts before each line
 	named := 0
 	for _, l := range command.SourceLines(encoded) {
 		if line := (planLine{SourceLine: l, first: named}); r.ask(&line, l.Quantity) {
