@@ -121,7 +121,8 @@ func (c *Command) validateSourceLines() error {
 	lineOf := map[string]int{}
 	for n, key := range c.NamedKeys() {
 		if earlier := lineOf[key]; earlier != 0 {
-			return fmt.Errorf("line %d names %q, as line %d has already; name each key once", n, strings.Clone(key), earlier)
+			const repeated = "line %d names %q, as line %d has already; name each key once"
+			return fmt.Errorf(repeated, n, strings.Clone(key), earlier)
 		}
 		lineOf[key] = n
 	}

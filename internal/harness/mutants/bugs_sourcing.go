@@ -20,6 +20,6 @@ var _ = register([]bug{
 		{"multiraft/host/upgrade.go", "has == 0 || formats.Version(b.host.wantedFormat.Load()) >= needs", "has > needs"},
 	}},
 	{name: "listing-shows-an-unsettled-cart", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/listcarts.go", "return !r.Settled() || r.Expiry() < l.overdue", "return r.Expiry() < l.overdue"},
+		{"statemachine/apply/listcarts.go", "return !r.Settled() || r.Expiry()", "return r.Expiry()"},
 	}},
 })

@@ -20,7 +20,7 @@ func decodeCartSource(encoded []byte) (cart []byte, cmd command.Command, _ error
 	if err := decoder.Unmarshal(encoded, in); err != nil {
 		return nil, cmd, rpc.Malformed(err)
 	}
-	lines, keys := make([]byte, 0, command.UsualSourceBytes), make([]string, 0, 16) // on the stack, and enough for most carts
+	lines, keys := make([]byte, 0, command.UsualSourceBytes), make([]string, 0, 16) // on the stack
 	for _, given := range in.Lines {
 		keys = keys[:0]
 		for _, key := range given.Keys {
