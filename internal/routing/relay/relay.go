@@ -72,6 +72,7 @@ type Config struct {
 	Mux      *peer.Mux
 	Addr     string // where this node listens
 	Registry peer.Registry
+	Removed  func(keyspace.NodeID) bool // whether a node has left the cluster
 }
 
 // Network is a peer.Network that wraps another, and adds the detours.
@@ -378,14 +379,15 @@ func (r *route) reconnecting(now time.Duration) bool {
 	return wasAway && now < r.foundAt+reconnectTime
 }
 
-// DeadLinks returns the nodes that answer only through another, in order.
+// DeadLinks returns the nodes that answer only through another, in order. It leaves out those that have been removed,
+// since no range needs them. They keep their detours, by which they may hear of their removal.
 func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
 	now := n.cfg.Runtime.Now()
 	if int64(now) >= n.detoursEnd.Load() {
 		return nil
 	}
 	for _, r := range n.routes.Range {
-		if r := r.(*route); r.detoured(now) {
+		if r := r.(*route); r.detoured(now) && !n.cfg.Removed(r.node) {
 			nodes = append(nodes, r.node)
 		}
 	}

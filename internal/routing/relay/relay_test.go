@@ -20,6 +20,7 @@ type trio struct {
 	address string // of the first, as the others have it
 	refusal error  // of its past
 	cutOff  bool   // nothing reaches the third
+	removed keyspace.NodeID
 }
 
 func (w *trio) Now() time.Duration                    { return w.now }
@@ -46,7 +47,10 @@ func (p port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 }
 
 func (w *trio) start(node keyspace.NodeID) *Network {
-	n := New(Config{Self: node, Runtime: w, Network: port{w, node}, Mux: &w.muxes[node], Addr: "here", Registry: w})
+	n := New(Config{
+		Self: node, Runtime: w, Network: port{w, node}, Mux: &w.muxes[node], Addr: "here", Registry: w,
+		Removed: func(id keyspace.NodeID) bool { return id == w.removed },
+	})
 	n.Follow(w)
 	return n
 }
@@ -103,5 +107,24 @@ func TestANodeThatReturnsHasTimeToReconnect(t *testing.T) {
 		if !deadWithin(reconnectTime) {
 			t.Errorf("after %v away, a link that stayed dead was not found", away)
 		}
+	}
+}
+
+// An operator may remove a node because of its bad link, and be unable to stop it. The link's other end must lead again.
+func TestALinkToARemovedNodeIsNotDead(t *testing.T) {
+	w := &trio{address: "here"}
+	first := w.start(1)
+	w.start(2)
+	w.start(3)
+	for range 5 {
+		w.now += pingPeriod
+		first.Send(3, peer.Request, nil)
+	}
+	if !first.HasDeadLink() {
+		t.Fatal("the link to a member was not found dead")
+	}
+	w.removed = 3
+	if first.HasDeadLink() || len(first.DeadLinks()) > 0 {
+		t.Errorf("the links to %v still count as dead", first.DeadLinks())
 	}
 }

@@ -35,7 +35,10 @@ func assemble(c *Core) (*Member, error) {
 	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt}
 	m.Ticks = ticks.NewHeard(ticks.Founding(cmp.Or(s.IDWindow(), cfg.Host.IDWindow)))
 	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
-	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: cfg.Connect(m.Identity, registry{m}), Mux: cfg.Mux, Addr: cfg.Addr, Registry: registry{m}})
+	m.Relay = relay.New(relay.Config{
+		Self: m.Node, Runtime: rt, Network: cfg.Connect(m.Identity, registry{m}), Mux: cfg.Mux, Addr: cfg.Addr,
+		Registry: registry{m}, Removed: m.Removed,
+	})
 	network := m.Relay
 	m.fence = fence.New(fence.Config{
 		Runtime: rt, Node: m.Node, Incarnation: m.Store.Incarnation, Known: s.Incarnations(), Save: s.SaveIncarnations,
