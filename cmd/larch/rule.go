@@ -59,9 +59,9 @@ type ruleSetCmd struct {
 	Prefix string `arg:"" help:"The keys' prefix, in quotes. A * stands for one segment, as in 'shop/store/*/'."`
 	// Together makes most carts one entry. It is not a default since only the operator knows which keys a cart joins.
 	// journal/rules.md has its gain.
-	Together bool      `help:"Keep the keys of each match in as few ranges as their size and traffic allow."`
-	Home     *[]string `help:"Lead these keys from the first of those regions that can." placeholder:"REGION"`
-	Survive  *string   `help:"Survive the loss of a region, or only of a zone in the first home region." enum:"region,zone" placeholder:"region|zone"`
+	Together bool     `help:"Keep the keys of each match in as few ranges as their size and traffic allow."`
+	Home     []string `help:"Lead these keys from the first of those regions that can." placeholder:"REGION,..." sep:"none"`
+	Survive  *string  `help:"Survive the loss of a region, or only of a zone in the first home region." enum:"region,zone" placeholder:"region|zone"`
 }
 
 func (c *ruleSetCmd) rule() (r keyrules.Rule, err error) {
@@ -69,10 +69,8 @@ func (c *ruleSetCmd) rule() (r keyrules.Rule, err error) {
 	if r.Prefix, err = keyrules.ParsePrefix(c.Prefix); err != nil {
 		return r, err
 	}
-	if c.Home != nil {
-		if r.Home = *c.Home; len(r.Home) == 0 {
-			r.Home = []string{""} // so that an empty --home is refused, and not taken for none
-		}
+	for _, regions := range c.Home { // kong's own splitting would take an empty --home for none
+		r.Home = append(r.Home, strings.Split(regions, ",")...)
 	}
 	if c.Survive != nil {
 		r.Survive, err = keyrules.ParseSurvival(*c.Survive)
