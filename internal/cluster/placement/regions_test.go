@@ -164,6 +164,10 @@ func TestNoStepGivesARegionTheMajority(t *testing.T) {
 			want: "[1 3 4 5] ! -2 +2 wait [1 2 3 4 5] ! [1 2 3 4] ! -5 +5 wait [1 2 3 4 5] !",
 		},
 		{
+			name: "the second of a pair's emptied disks is noticed while the first is being dropped", replicas: 5,
+			voters: ids{1, 3, 4, 5}, broken: ids{5}, to: ids{1, 3, 4, 5}, want: "stuck:5",
+		},
+		{
 			name: "a range that is short of voters takes no second one from a region", replicas: 3,
 			voters: ids{1, 2}, to: ids{1, 2, 4}, want: "+4 wait stuck:1",
 		},

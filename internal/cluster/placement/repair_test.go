@@ -34,6 +34,9 @@ func walk(t *testing.T, v *View, r *Range, to Copyset) string {
 		case Stuck:
 			return strings.Join(append(story, fmt.Sprint("stuck:", a.Node)), " ")
 		case Wait:
+			if r.isBroken(a.Node) {
+				t.Fatalf("after %v, it waits for n%d, which will never catch up", story, a.Node)
+			}
 			story, r.Lagging = append(story, "wait"), nil
 		case TransferLeader:
 			story, v.Self = append(story, fmt.Sprint("lead:", a.Node)), a.Node

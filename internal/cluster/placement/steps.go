@@ -15,7 +15,7 @@ const (
 	Change                     // propose the Change
 	TransferLeader             // give the leadership to Node, which finishes the move
 	Wait                       // Node is catching up
-	Stuck                      // Node is down, or is this one if the step would put what the range survives at risk
+	Stuck                      // Node is down or broken, or is this one if the step would put what the range survives at risk
 )
 
 // Action is the next thing to do about a range. Other verbs than Change use only the Node.
@@ -86,7 +86,7 @@ func (v *View) DropBroken(r *Range) Action {
 
 // catchUp makes each node of a copyset a voter, or a learner that works.
 func (v *View) catchUp(r *Range, to Copyset) (pending Action) {
-	var ready keyspace.NodeID
+	var ready, broken keyspace.NodeID
 	isShort := r.Voters() < v.fewestVoters(r)
 	for _, id := range to {
 		switch m, member := r.On(id); {
@@ -99,13 +99,19 @@ func (v *View) catchUp(r *Range, to Copyset) (pending Action) {
 			if v.mayVote(r, with(r.StayingVoters(), id)) {
 				ready = id
 			}
+		case !m.Learner:
+			broken = id
 		case pending.Verb == Arrived:
 			pending = Wait.On(id)
 		}
 	}
 	// A range that is short of voters does not let one learner wait for another, or for a broken voter.
-	if pending.Verb == Wait && ready != 0 && isShort {
+	if (pending.Verb == Wait || broken != 0) && ready != 0 && isShort {
 		return changeVoters(with(r.StayingVoters(), ready))
+	}
+	// A broken voter never catches up. If it cannot leave either, the move must end, so that another can be planned.
+	if pending.Verb == Arrived && broken != 0 {
+		return Stuck.On(broken)
 	}
 	return pending
 }
