@@ -19,35 +19,38 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Larch_StockGet_FullMethodName     = "/larch.v1.Larch/StockGet"
-	Larch_StockGetMany_FullMethodName = "/larch.v1.Larch/StockGetMany"
-	Larch_StockStatus_FullMethodName  = "/larch.v1.Larch/StockStatus"
-	Larch_StockAdjust_FullMethodName  = "/larch.v1.Larch/StockAdjust"
-	Larch_StockAdd_FullMethodName     = "/larch.v1.Larch/StockAdd"
-	Larch_StockSet_FullMethodName     = "/larch.v1.Larch/StockSet"
-	Larch_StockDelete_FullMethodName  = "/larch.v1.Larch/StockDelete"
-	Larch_Reserve_FullMethodName      = "/larch.v1.Larch/Reserve"
-	Larch_Extend_FullMethodName       = "/larch.v1.Larch/Extend"
-	Larch_Commit_FullMethodName       = "/larch.v1.Larch/Commit"
-	Larch_Release_FullMethodName      = "/larch.v1.Larch/Release"
-	Larch_Holds_FullMethodName        = "/larch.v1.Larch/Holds"
-	Larch_StockHistory_FullMethodName = "/larch.v1.Larch/StockHistory"
-	Larch_FeedStart_FullMethodName    = "/larch.v1.Larch/FeedStart"
-	Larch_FeedRead_FullMethodName     = "/larch.v1.Larch/FeedRead"
-	Larch_CartReserve_FullMethodName  = "/larch.v1.Larch/CartReserve"
-	Larch_CartExtend_FullMethodName   = "/larch.v1.Larch/CartExtend"
-	Larch_CartCommit_FullMethodName   = "/larch.v1.Larch/CartCommit"
-	Larch_CartSell_FullMethodName     = "/larch.v1.Larch/CartSell"
-	Larch_CartRelease_FullMethodName  = "/larch.v1.Larch/CartRelease"
-	Larch_CartGet_FullMethodName      = "/larch.v1.Larch/CartGet"
-	Larch_Get_FullMethodName          = "/larch.v1.Larch/Get"
-	Larch_Exists_FullMethodName       = "/larch.v1.Larch/Exists"
-	Larch_Set_FullMethodName          = "/larch.v1.Larch/Set"
-	Larch_Delete_FullMethodName       = "/larch.v1.Larch/Delete"
-	Larch_Increment_FullMethodName    = "/larch.v1.Larch/Increment"
-	Larch_Scan_FullMethodName         = "/larch.v1.Larch/Scan"
-	Larch_Topology_FullMethodName     = "/larch.v1.Larch/Topology"
-	Larch_Cut_FullMethodName          = "/larch.v1.Larch/Cut"
+	Larch_StockGet_FullMethodName      = "/larch.v1.Larch/StockGet"
+	Larch_StockGetMany_FullMethodName  = "/larch.v1.Larch/StockGetMany"
+	Larch_StockStatus_FullMethodName   = "/larch.v1.Larch/StockStatus"
+	Larch_StockAdjust_FullMethodName   = "/larch.v1.Larch/StockAdjust"
+	Larch_StockAdd_FullMethodName      = "/larch.v1.Larch/StockAdd"
+	Larch_StockSet_FullMethodName      = "/larch.v1.Larch/StockSet"
+	Larch_StockDelete_FullMethodName   = "/larch.v1.Larch/StockDelete"
+	Larch_Reserve_FullMethodName       = "/larch.v1.Larch/Reserve"
+	Larch_Extend_FullMethodName        = "/larch.v1.Larch/Extend"
+	Larch_Commit_FullMethodName        = "/larch.v1.Larch/Commit"
+	Larch_Release_FullMethodName       = "/larch.v1.Larch/Release"
+	Larch_Holds_FullMethodName         = "/larch.v1.Larch/Holds"
+	Larch_StockHistory_FullMethodName  = "/larch.v1.Larch/StockHistory"
+	Larch_FeedStart_FullMethodName     = "/larch.v1.Larch/FeedStart"
+	Larch_FeedRead_FullMethodName      = "/larch.v1.Larch/FeedRead"
+	Larch_FeedCrossings_FullMethodName = "/larch.v1.Larch/FeedCrossings"
+	Larch_CartReserve_FullMethodName   = "/larch.v1.Larch/CartReserve"
+	Larch_CartSource_FullMethodName    = "/larch.v1.Larch/CartSource"
+	Larch_CartExtend_FullMethodName    = "/larch.v1.Larch/CartExtend"
+	Larch_CartCommit_FullMethodName    = "/larch.v1.Larch/CartCommit"
+	Larch_CartSell_FullMethodName      = "/larch.v1.Larch/CartSell"
+	Larch_CartRelease_FullMethodName   = "/larch.v1.Larch/CartRelease"
+	Larch_CartGet_FullMethodName       = "/larch.v1.Larch/CartGet"
+	Larch_CartList_FullMethodName      = "/larch.v1.Larch/CartList"
+	Larch_Get_FullMethodName           = "/larch.v1.Larch/Get"
+	Larch_Exists_FullMethodName        = "/larch.v1.Larch/Exists"
+	Larch_Set_FullMethodName           = "/larch.v1.Larch/Set"
+	Larch_Delete_FullMethodName        = "/larch.v1.Larch/Delete"
+	Larch_Increment_FullMethodName     = "/larch.v1.Larch/Increment"
+	Larch_Scan_FullMethodName          = "/larch.v1.Larch/Scan"
+	Larch_Topology_FullMethodName      = "/larch.v1.Larch/Topology"
+	Larch_Cut_FullMethodName           = "/larch.v1.Larch/Cut"
 )
 
 // LarchClient is the client API for Larch service.
@@ -103,8 +106,13 @@ type LarchClient interface {
 	// FeedRead returns the events that follow a cursor, each once and in order for its key.
 	// If some are gone, it is refused with TRIMMED.
 	FeedRead(ctx context.Context, in *FeedReadRequest, opts ...grpc.CallOption) (*FeedReadResponse, error)
+	// FeedCrossings is a FeedRead of only those events that take on_hand - held from above a level to at most that, or
+	// back. The cursor moves past the others.
+	FeedCrossings(ctx context.Context, in *FeedCrossingsRequest, opts ...grpc.CallOption) (*FeedReadResponse, error)
 	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
 	CartReserve(ctx context.Context, in *CartReserveRequest, opts ...grpc.CallOption) (*Done, error)
+	// CartSource is a CartReserve in which Larch chooses the keys. A repeat gets the first allocation.
+	CartSource(ctx context.Context, in *CartSourceRequest, opts ...grpc.CallOption) (*CartSourceResponse, error)
 	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
 	CartExtend(ctx context.Context, in *CartExtendRequest, opts ...grpc.CallOption) (*Done, error)
 	// CartCommit ends the version that is in force. It sells all of it, or the lines given and releases the rest.
@@ -115,6 +123,8 @@ type LarchClient interface {
 	CartRelease(ctx context.Context, in *CartRequest, opts ...grpc.CallOption) (*Done, error)
 	// CartGet reads a cart.
 	CartGet(ctx context.Context, in *CartRequest, opts ...grpc.CallOption) (*Cart, error)
+	// CartList lists the open carts in order of name, across ranges. It is not one atomic read.
+	CartList(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*CartListResponse, error)
 	// Get reads a plain value.
 	Get(ctx context.Context, in *KeyRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Exists reports whether a key holds anything.
@@ -291,10 +301,30 @@ func (c *larchClient) FeedRead(ctx context.Context, in *FeedReadRequest, opts ..
 	return out, nil
 }
 
+func (c *larchClient) FeedCrossings(ctx context.Context, in *FeedCrossingsRequest, opts ...grpc.CallOption) (*FeedReadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FeedReadResponse)
+	err := c.cc.Invoke(ctx, Larch_FeedCrossings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *larchClient) CartReserve(ctx context.Context, in *CartReserveRequest, opts ...grpc.CallOption) (*Done, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Done)
 	err := c.cc.Invoke(ctx, Larch_CartReserve_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) CartSource(ctx context.Context, in *CartSourceRequest, opts ...grpc.CallOption) (*CartSourceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CartSourceResponse)
+	err := c.cc.Invoke(ctx, Larch_CartSource_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -345,6 +375,16 @@ func (c *larchClient) CartGet(ctx context.Context, in *CartRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Cart)
 	err := c.cc.Invoke(ctx, Larch_CartGet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) CartList(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*CartListResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CartListResponse)
+	err := c.cc.Invoke(ctx, Larch_CartList_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -484,8 +524,13 @@ type LarchServer interface {
 	// FeedRead returns the events that follow a cursor, each once and in order for its key.
 	// If some are gone, it is refused with TRIMMED.
 	FeedRead(context.Context, *FeedReadRequest) (*FeedReadResponse, error)
+	// FeedCrossings is a FeedRead of only those events that take on_hand - held from above a level to at most that, or
+	// back. The cursor moves past the others.
+	FeedCrossings(context.Context, *FeedCrossingsRequest) (*FeedReadResponse, error)
 	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
 	CartReserve(context.Context, *CartReserveRequest) (*Done, error)
+	// CartSource is a CartReserve in which Larch chooses the keys. A repeat gets the first allocation.
+	CartSource(context.Context, *CartSourceRequest) (*CartSourceResponse, error)
 	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
 	CartExtend(context.Context, *CartExtendRequest) (*Done, error)
 	// CartCommit ends the version that is in force. It sells all of it, or the lines given and releases the rest.
@@ -496,6 +541,8 @@ type LarchServer interface {
 	CartRelease(context.Context, *CartRequest) (*Done, error)
 	// CartGet reads a cart.
 	CartGet(context.Context, *CartRequest) (*Cart, error)
+	// CartList lists the open carts in order of name, across ranges. It is not one atomic read.
+	CartList(context.Context, *ScanRequest) (*CartListResponse, error)
 	// Get reads a plain value.
 	Get(context.Context, *KeyRequest) (*GetResponse, error)
 	// Exists reports whether a key holds anything.
@@ -567,8 +614,14 @@ func (UnimplementedLarchServer) FeedStart(context.Context, *FeedStartRequest) (*
 func (UnimplementedLarchServer) FeedRead(context.Context, *FeedReadRequest) (*FeedReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FeedRead not implemented")
 }
+func (UnimplementedLarchServer) FeedCrossings(context.Context, *FeedCrossingsRequest) (*FeedReadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FeedCrossings not implemented")
+}
 func (UnimplementedLarchServer) CartReserve(context.Context, *CartReserveRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method CartReserve not implemented")
+}
+func (UnimplementedLarchServer) CartSource(context.Context, *CartSourceRequest) (*CartSourceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartSource not implemented")
 }
 func (UnimplementedLarchServer) CartExtend(context.Context, *CartExtendRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method CartExtend not implemented")
@@ -584,6 +637,9 @@ func (UnimplementedLarchServer) CartRelease(context.Context, *CartRequest) (*Don
 }
 func (UnimplementedLarchServer) CartGet(context.Context, *CartRequest) (*Cart, error) {
 	return nil, status.Error(codes.Unimplemented, "method CartGet not implemented")
+}
+func (UnimplementedLarchServer) CartList(context.Context, *ScanRequest) (*CartListResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartList not implemented")
 }
 func (UnimplementedLarchServer) Get(context.Context, *KeyRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
@@ -900,6 +956,24 @@ func _Larch_FeedRead_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Larch_FeedCrossings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FeedCrossingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).FeedCrossings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_FeedCrossings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).FeedCrossings(ctx, req.(*FeedCrossingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Larch_CartReserve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CartReserveRequest)
 	if err := dec(in); err != nil {
@@ -914,6 +988,24 @@ func _Larch_CartReserve_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LarchServer).CartReserve(ctx, req.(*CartReserveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_CartSource_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartSourceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartSource(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartSource_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartSource(ctx, req.(*CartSourceRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1004,6 +1096,24 @@ func _Larch_CartGet_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LarchServer).CartGet(ctx, req.(*CartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_CartList_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartList(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartList_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartList(ctx, req.(*ScanRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1220,8 +1330,16 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Larch_FeedRead_Handler,
 		},
 		{
+			MethodName: "FeedCrossings",
+			Handler:    _Larch_FeedCrossings_Handler,
+		},
+		{
 			MethodName: "CartReserve",
 			Handler:    _Larch_CartReserve_Handler,
+		},
+		{
+			MethodName: "CartSource",
+			Handler:    _Larch_CartSource_Handler,
 		},
 		{
 			MethodName: "CartExtend",
@@ -1242,6 +1360,10 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CartGet",
 			Handler:    _Larch_CartGet_Handler,
+		},
+		{
+			MethodName: "CartList",
+			Handler:    _Larch_CartList_Handler,
 		},
 		{
 			MethodName: "Get",

@@ -14,7 +14,8 @@ import (
 const (
 	// StockHistory lists the events of one key that are still kept. Value (a Sweep with only After) → Items, More.
 	StockHistory Op = 8
-	// FeedSweep lists events from the key up to End. Value (a Sweep) → Items, More, Value (the Sweep to go on with).
+	// FeedSweep lists events from the key up to End. Value (a Sweep), ID (a FeedFilter) → Items, More,
+	// Value (the Sweep to go on with).
 	FeedSweep Op = 9
 	// ArchiveSweep is a FeedSweep of every change, whether or not it is an event. Package statedb decodes its items.
 	// Its result also has, in Held, the newest logical time of the ranges that have answered.
@@ -42,10 +43,10 @@ func (o Op) ReadsState() bool { return o == ScanAt || o == CartsUnderWay }
 func (o Op) ReadsHistory() bool { return o == StockHistory || o.Sweeps() }
 
 // Spans reports whether the op reads from its key up to End, and so may need many ranges.
-func (o Op) Spans() bool { return o == Scan || o.Sweeps() }
+func (o Op) Spans() bool { return o == Scan || o == CartScan || o.Sweeps() }
 
 // Lists reports whether the op is answered in pages of Items, which a router.Listing joins.
-func (o Op) Lists() bool { return o == Scan || o == Holds || o.ReadsHistory() }
+func (o Op) Lists() bool { return o == Scan || o == CartScan || o == Holds || o.ReadsHistory() }
 
 // Sweep is one pass over a span of keys, for the changes after the logical time From and up to To. It gives them in
 // order of key and then of time. The next sweep begins where this one ends, and so each change is given once:
@@ -115,7 +116,8 @@ func (c *Command) validateSweep(key string) error {
 	case c.End != "" && c.End <= key:
 		return errors.New("the end must come after the start, or be empty for no bound")
 	}
-	return nil
+	_, err = c.FeedFilter()
+	return err
 }
 
 // DefaultFeedLimit is the most events that a read of the feed gives, unless its caller says otherwise.

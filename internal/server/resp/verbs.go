@@ -13,6 +13,7 @@ import (
 
 // verb is a Redis command that the port knows.
 type verb struct {
+	name     string // its key in the table
 	usage    string // its arguments
 	min, max int    // how many
 
@@ -47,14 +48,18 @@ func init() {
 		"STOCK.HISTORY": {usage: "key [AFTER time] [LIMIT n]", min: 1, max: 5, parse: parseHistory, render: renderEvents},
 
 		"FEED.START": {usage: "start end", min: 2, max: 2, parse: parseFeedStart, render: renderCursor},
-		"FEED.READ":  {usage: "cursor [LIMIT n] [WAIT ms]", min: 1, max: 5, parse: parseFeedRead, render: renderFeed},
+		"FEED.READ": {
+			usage: "cursor [LIMIT n] [WAIT ms] [CROSSES n]", min: 1, max: 7, parse: parseFeedRead, render: renderFeed,
+		},
 
 		"CART.RESERVE": {usage: "cart version ttl_ms [key qty ...]", min: 3, max: many, parse: parseCart, render: renderOK},
+		"CART.SOURCE":  {usage: sourceUsage, min: 3, max: many, parse: parseSource, render: renderAllocation},
 		"CART.EXTEND":  {usage: "cart ttl_ms", min: 2, max: 2, parse: parseCartExtend, render: renderOK},
 		"CART.COMMIT":  {usage: "cart version [key qty ...]", min: 2, max: many, parse: parseCommit, render: renderOK},
 		"CART.SELL":    {usage: "cart version key qty [key qty ...]", min: 4, max: many, parse: parseSell, render: renderOK},
 		"CART.RELEASE": {usage: "cart", min: 1, max: 1, parse: eachKey(command.CartRelease), render: renderOK},
 		"CART.GET":     {usage: "cart", min: 1, max: 1, parse: eachKey(command.CartGet), render: renderCart},
+		"CART.LIST":    {usage: "start end [LIMIT n]", min: 2, max: 4, parse: parseCartList, render: renderHolds},
 
 		"GET":    {usage: "key", min: 1, max: 1, parse: eachKey(command.Get), render: renderValue},
 		"MGET":   {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Get), render: renderValues},
@@ -75,10 +80,14 @@ func init() {
 		"ECHO":    {usage: "message", min: 1, max: 1, local: (*conn).ping},
 		"INFO":    {usage: "[section ...]", max: many, local: (*conn).info},
 		"SELECT":  {usage: "0", min: 1, max: 1, local: (*conn).selectDatabase},
-		"CLIENT":  {usage: "ID | GETNAME | SETNAME name | SETINFO name value", min: 1, max: many, local: (*conn).client},
+		"CLIENT":  {usage: "ID | LIST | GETNAME | SETNAME name | SETINFO name value", min: 1, max: many, local: (*conn).client},
+		"SLOWLOG": {usage: "GET [count] | LEN | RESET", min: 1, max: 2, local: (*conn).slowLog},
 		"CONFIG":  {usage: "GET pattern [pattern ...]", min: 2, max: many, local: (*conn).config},
 		"COMMAND": {usage: "[COUNT | LIST | INFO [name ...] | DOCS]", max: many, local: (*conn).commands},
 		"CLUSTER": {max: many, local: (*conn).cluster},
+	}
+	for name, v := range verbs {
+		v.name = name
 	}
 	verbList = listVerbs()
 }
@@ -244,6 +253,11 @@ func parseHolds(t *task, args []string) error {
 
 func parseRange(t *task, args []string) error {
 	return parseListing(t, args[0], command.Command{Op: command.Scan, End: args[1]}, args[2:])
+}
+
+// parseCartList asks for items of a name and two numbers, which are rendered as those of holds are.
+func parseCartList(t *task, args []string) error {
+	return parseListing(t, args[0], command.Command{Op: command.CartScan, End: args[1]}, args[2:])
 }
 
 func parseListing(t *task, key string, c command.Command, options []string) (err error) {

@@ -6,7 +6,7 @@ import {Call} from "./calls.js";
 import * as commands from "./commands.js";
 import {InvalidError, LarchError, NotAppliedError, OutcomeUnknownError} from "./errors.js";
 import {Nodes} from "./nodes.js";
-import type {FeedPage} from "./results.js";
+import type {FeedPage, Integer} from "./results.js";
 import {Sender} from "./sender.js";
 import {type Command, known} from "./wire.js";
 
@@ -72,11 +72,13 @@ export class Client {
   readonly stockHistory = this.#method(commands.stockHistory);
   readonly stockAdjust = this.#method(commands.stockAdjust);
   readonly cartReserve = this.#method(commands.cartReserve);
+  readonly cartSource = this.#method(commands.cartSource);
   readonly cartExtend = this.#method(commands.cartExtend);
   readonly cartCommit = this.#method(commands.cartCommit);
   readonly cartSell = this.#method(commands.cartSell);
   readonly cartRelease = this.#method(commands.cartRelease);
   readonly cartGet = this.#method(commands.cartGet);
+  readonly cartList = this.#method(commands.cartList);
   readonly feedStart = this.#method(commands.feedStart);
   readonly feedRead = this.#method(commands.feedRead);
   readonly scan = this.#method(commands.scan);
@@ -134,7 +136,7 @@ export class Client {
   }
 
   /** Yields the pages after a cursor, without end. Save each page's cursor, even if it has no events. */
-  async *feed(cursor: string, options: {limit?: number} = {}): AsyncGenerator<FeedPage, never> {
+  async *feed(cursor: string, options: {limit?: number; crosses?: Integer} = {}): AsyncGenerator<FeedPage, never> {
     for (;;) {
       const page = await this.feedRead(cursor, {...options, waitMs: FEED_WAIT_MS});
       cursor = page.cursor;
