@@ -611,6 +611,7 @@ Independent reviews judged these. *Tried* means that the review ran it.
 | `TestLarchmontIsLoadedOnceAndCheckedInEveryRun`, `TestTheRecipesWorkAsWritten`, `TestAPowerCutWhileANodeIsRefilledHealsByItself`, `TestALeaderKeepsNoEntriesThatItHasSentToCatchUp`, the tests of liveness, and the fixtures of admission and snapshots | They follow a flag, a name or a prefix. | As strict. |
 
 Nobody has judged `TestAPacerSavesNothingUp`, which went with its pacer, or `TestCallersDoNotQueueBehindARouterThatIsHeldUp`, which now also starts a release.
+Nor the set-up of the new tests of distance. It sent one command to each store, after which a client could still pay one redirect, and now sends five. The limits are unchanged.
 
 ### Storage
 

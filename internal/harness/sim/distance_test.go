@@ -39,8 +39,8 @@ func newContinent(t *testing.T, seed uint64, nodes int) *continent {
 			}
 			return leader == c.home(store)
 		})
-		c.call(store, command.StockAdd, func(time.Duration) {}) // so that its client knows the leader
 	}
+	c.trade(5, time.Second, command.StockAdd) // so that the clients know the ranges, and then their leaders
 	c.Run(2 * time.Second)
 	return c
 }
