@@ -20,6 +20,9 @@ var _ = register([]bug{
 		{"multiraft/host/upgrade.go", "!isKnown || formats.Version(b.host.wantedFormat.Load()) >= needs", "!isKnown && false"},
 	}},
 	{name: "listing-shows-an-unsettled-cart", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/listcarts.go", "return !r.Settled() || r.Expiry()", "return r.Expiry()"},
+		{"statemachine/apply/listcarts.go", "r.Step <= l.arrival.time", "false"},
+	}},
+	{name: "listing-awaits-later-carts", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/listcarts.go", "r.Step <= l.arrival.time", "true"},
 	}},
 })

@@ -67,6 +67,7 @@ type job struct {
 	scout   *scout // of that, or nil
 	read    readindex.Read
 	began   time.Duration // of the read
+	arrival apply.Arrival // of a listing of carts
 	task    func() error
 	message *saveMessage
 	alarm   alarm

@@ -39,7 +39,7 @@ func (a *applier) answer(j job) error {
 			return err
 		}
 	case call.Commands[0].Op == command.CartScan:
-		page, err := a.machine.OpenCartsPage(call, j.began)
+		page, err := a.machine.OpenCartsPage(call, j.began, &j.arrival)
 		if page != nil {
 			g.readAside(read, page.Read)
 		}

@@ -22,6 +22,9 @@ const maxCartPagePairs = 64 << 10
 // An unsettled record need not say what its caller has been told, or what its keys hold, so a CartGet waits for it.
 // A page cannot wait for all its carts, since a busy range always has some that are unsettled. So it ends before the
 // first that must be awaited, and the page that begins at that name waits for that cart alone.
+//
+// No page awaits a step that began after its call had come. Nobody had been told that step's outcome by then, so the cart
+// may be listed as it was before. While a page waits, the earlier steps of all its carts therefore end together.
 type CartsPage struct {
 	call    *command.Call
 	records statedb.Excerpt
@@ -32,17 +35,28 @@ type CartsPage struct {
 	// A cart that expires before overdue should have ended. The running clock says how long the others have left.
 	overdue, runningClock time.Duration
 	record                carts.Scanner
+	arrival               Arrival
+}
+
+// Arrival is when a CartScan came to its range. A call keeps it while it waits. The zero Arrival stands for now.
+type Arrival struct {
+	epoch uint64 // the keys that a merge brings have another past
+	time  command.LogicalTime
 }
 
 // OpenCartsPage begins a CartScan that came at a local time. It returns a CartsPage, which must be Read.
 // If the call must go to another range, or wait for more entries, it returns nil and gives the call its Status.
-func (m *Machine) OpenCartsPage(call *command.Call, began time.Duration) (*CartsPage, error) {
+func (m *Machine) OpenCartsPage(call *command.Call, began time.Duration, arrival *Arrival) (*CartsPage, error) {
 	call.Status, call.Results = command.Done, call.Results[:0]
 	if !m.owns(call) {
 		call.Status = command.Redirect
 		return nil, nil
 	}
-	l := &CartsPage{call: call, meta: m.meta, overdue: m.shared.overdue(began), runningClock: m.runningClock()}
+	if arrival.epoch != m.meta.Range.Epoch {
+		*arrival = Arrival{m.meta.Range.Epoch, m.meta.Logical}
+	}
+	l := &CartsPage{call: call, meta: m.meta, arrival: *arrival}
+	l.overdue, l.runningClock = m.shared.overdue(began), m.runningClock()
 	l.span, l.beyond = m.clip(keyspace.Span{Start: call.Key, End: call.Commands[0].End})
 	if !l.span.Contains(call.Key) {
 		call.Results = append(call.Results, command.Result{})
@@ -73,10 +87,11 @@ func (l *CartsPage) load(cart string, value []byte) (isCart bool, _ error) {
 }
 
 // mustAwait reports whether the cart that was loaded last is known only after the driver's next step.
-// Any other is open, since a finished record leaves the tree of carts.
 func (l *CartsPage) mustAwait(cart string) bool {
 	r := &l.record.Record
-	return !r.Settled() || r.Expiry() < l.overdue || needsCheck(&l.meta, cart, r)
+	hasEarlierStep := !r.Settled() && r.Step <= l.arrival.time
+	isOverdue := !r.State.Ended() && r.Expiry() < l.overdue
+	return hasEarlierStep || isOverdue || r.Checking || needsCheck(&l.meta, cart, r)
 }
 
 // Read gives the call its Results, on any goroutine. It calls yield every so often.
@@ -112,6 +127,7 @@ func (l *CartsPage) take(p *page, name, value []byte) error {
 	case !isCart:
 	case l.mustAwait(cart):
 		p.More = true
+	case r.State.Ended(), r.Tried.Number == 0 && !r.Settled(): // it has ended, or only begun, since the call came
 	default:
 		expiry := l.meta.Skipping.For(statedb.Carts, name).Back(r.Expiry())
 		left := rules.MillisLeft(expiry, l.runningClock, l.meta.Format)

@@ -51,6 +51,30 @@ func TestAPageOfCartsEndsBeforeOneThatMustBeAwaited(t *testing.T) {
 	}
 }
 
+func TestAPageOfCartsAwaitsNoStepThatBeganAfterItsCall(t *testing.T) {
+	n, reserve := stocked(t, "k"), withLines(command.CartReserve, 1, "k", 1)
+	for _, cart := range []string{"changes", "ends"} {
+		n.expectOfCart(cart, reserve, "0")
+	}
+	n.expectOfCart("denied", withLines(command.CartReserve, 1, "k", 1000), "INSUFFICIENT")
+	n.send(n.request("a", reserve))
+	var arrival Arrival
+	call := &command.Call{Request: n.request("a", command.Command{Op: command.CartScan, N: 10})}
+	if page, err := n.owner("a").OpenCartsPage(call, n.now, &arrival); page != nil || err != nil {
+		t.Fatalf("the page does not wait for its first cart: %v", err)
+	}
+	n.send(n.request("begins", reserve))
+	n.send(n.request("changes", withLines(command.CartReserve, 2, "k", 2)))
+	n.send(n.request("denied", withLines(command.CartReserve, 2, "k", 1)))
+	n.send(n.request("ends", withLines(command.CartCommit, 1)))
+	n.drive("a")
+	page, err := n.owner("a").OpenCartsPage(call, n.now, &arrival)
+	must(t, err)
+	if must(t, page.Read(func() {})); describeCartsPage(call) != `a1 changes1 denied0 then "k"` {
+		t.Errorf("got %s", describeCartsPage(call))
+	}
+}
+
 func TestAPageOfCartsWaitsForOneThatShouldHaveExpired(t *testing.T) {
 	n := stocked(t, "a")
 	brief := withLines(command.CartReserve, 1, "a", 1)
@@ -70,7 +94,7 @@ func TestAPageOfCartsIsOfTheMomentAtWhichItWasOpened(t *testing.T) {
 	n := stocked(t, "a")
 	n.expectOfCart("b", withLines(command.CartReserve, 1, "a", 1), "0")
 	call := &command.Call{Request: n.request("a", command.Command{Op: command.CartScan, N: 10})}
-	page, err := n.owner("a").OpenCartsPage(call, n.now)
+	page, err := n.owner("a").OpenCartsPage(call, n.now, new(Arrival))
 	must(t, err)
 	n.expectOfCart("b", withLines(command.CartCommit, 1), "0")
 	n.expectOfCart("c", withLines(command.CartReserve, 1, "a", 1), "0")
