@@ -41,6 +41,11 @@ type feedFollowCmd struct {
 }
 
 func (c *feedFollowCmd) Run(ctx context.Context) error {
+	if c.Crosses != nil { // before the file is written
+		if _, err := command.Crosses(*c.Crosses); err != nil {
+			return err
+		}
+	}
 	cursor, err := c.savedCursor()
 	if err != nil {
 		return err
