@@ -31,7 +31,8 @@ over ranges that split at random, and compares each allocation with a direct rea
 An ending used to free only the lines that were owed or held. A key that had given a part in an earlier step is neither (mutant `ending-forgets-a-key-that-gave-a-part`).
 
 In the simulator and in `larch chaos`, half of a cart's changes are sourced. The check of histories enumerates every allocation that a command of unknown outcome may have got,
-and judges each answer against the least and the most that its keys can have had to give. Fourteen doctored answers show that it can fail. Seeds that begin in format 10 send no sourcing.
+and judges each answer against the least and the most that its keys can have had to give. Fourteen doctored answers show that it can fail.
+So do four mutants that we put into the simulator, three of sourcing and one of the listing: the first seed that was tried caught each. Seeds that begin in format 10 send no sourcing.
 
 Those seeds found no fault in the protocol, and two beside it:
 
