@@ -36,7 +36,7 @@ So do four mutants that we put into the simulator, three of sourcing and one of 
 
 Those seeds found no fault in the protocol, and two beside it:
 
-- **A new range refused sourcing with `ERR`, and told its caller to finalize the upgrade.** The right half of a split has format 0 until it has read its state. It took one seed in 300.
+- **A new range refused sourcing with `ERR`, and told its caller to finalize the upgrade.** The right half of a split passes for format 9 until it has read its state. It took one seed in 300.
   We tried to show it on real nodes, with 32 callers through 40 splits, three times, and could not. So its test is a unit test. An import of a negative count had the same fault.
 - **The simulator's check of a restore was wrong.** It took a line that is not owed to hold what the version in force does. A key that a plan has left behind holds what it gave.
 

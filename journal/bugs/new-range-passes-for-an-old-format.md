@@ -4,8 +4,8 @@
 
 **Found by.** The simulator, in one seed of 300, once its customers sourced their carts.
 
-**Cause.** The right half of a split takes calls before it has read its state, and its format is zero until then.
+**Cause.** The right half of a split takes calls before it has read its state, and passes for format 9 until then.
 
-**Fix.** The refusal is definite only if the range's format is known, and the cluster's is too old as well. Otherwise the call is tried again.
+**Fix.** The refusal is definite only if the range's format is known, and the cluster's is too old as well. Otherwise the call is tried again. A first fix took zero for an unknown format, but zero is format 9, so such a cluster never gave the advice.
 
-**Test.** `TestANewCommandIsInvalidOnlyIfItMustWaitForAnOperator`.
+**Test.** `TestANewCommandIsInvalidOnlyIfItMustWaitForAnOperator`, `TestSourcingWaitsForTheUpgradeToBeFinalized`.

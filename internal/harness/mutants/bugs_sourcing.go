@@ -17,7 +17,7 @@ var _ = register([]bug{
 		{cartSource, "s.Row.Available()-w.Keep", "s.Row.Available()"},
 	}},
 	{name: "new-range-passes-for-an-old-format", unit: "multiraft/host", edits: []edit{
-		{"multiraft/host/upgrade.go", "has == 0 || formats.Version(b.host.wantedFormat.Load()) >= needs", "has > needs"},
+		{"multiraft/host/upgrade.go", "!isKnown || formats.Version(", "!isKnown && formats.Version("},
 	}},
 	{name: "listing-shows-an-unsettled-cart", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/listcarts.go", "return !r.Settled() || r.Expiry()", "return r.Expiry()"},

@@ -15,6 +15,7 @@ const upgradesAtOnce = 256
 // rangeFormat is what any goroutine may know of a replica's version.
 type rangeFormat struct {
 	applied   atomic.Uint32
+	isKnown   atomic.Bool // applied has been read from the state; until then it is the oldest version
 	switching atomic.Bool // an entry.Upgrade has been proposed here, and has not ended
 }
 
@@ -27,6 +28,9 @@ func (a *applier) showFormat(v formats.Version) {
 	if v != a.group.Format() {
 		a.format.applied.Store(uint32(v))
 	}
+	if !a.format.isKnown.Load() {
+		a.format.isKnown.Store(true)
+	}
 	if v < formats.Version(h.wantedFormat.Load()) && !h.mayHaveOldRanges.Load() {
 		h.mayHaveOldRanges.Store(true)
 	}
@@ -37,6 +41,7 @@ func (a *applier) showFormat(v formats.Version) {
 // If only an operator can change that, the refusal is definite, so that nobody waits. The call is to be tried again if the
 // range is about to switch, or if it has yet to read its format, as the right half of a split may.
 func (b *batch) refusesNewCommand(g *group, c *command.Call) bool {
+	isKnown := g.applier.format.isKnown.Load() // first, since it is set last
 	has, needs, reason := g.Format(), formats.V11, ""
 	switch first := &c.Commands[0]; {
 	case has >= formats.V11:
@@ -50,7 +55,7 @@ func (b *batch) refusesNewCommand(g *group, c *command.Call) bool {
 	default:
 		return false
 	}
-	if has == 0 || formats.Version(b.host.wantedFormat.Load()) >= needs {
+	if !isKnown || formats.Version(b.host.wantedFormat.Load()) >= needs {
 		b.refuse(c, command.Unavailable, command.NoCause)
 	} else {
 		c.Reason = reason
