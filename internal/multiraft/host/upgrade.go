@@ -15,7 +15,7 @@ const upgradesAtOnce = 256
 // rangeFormat is what any goroutine may know of a replica's version.
 type rangeFormat struct {
 	applied   atomic.Uint32
-	isKnown   atomic.Bool // applied has been read from the state; until then it is the oldest version
+	isKnown   atomic.Bool // applied has been read from the machine; until then it says V9
 	switching atomic.Bool // an entry.Upgrade has been proposed here, and has not ended
 }
 
@@ -41,7 +41,7 @@ func (a *applier) showFormat(v formats.Version) {
 // If only an operator can change that, the refusal is definite, so that nobody waits. The call is to be tried again if the
 // range is about to switch, or if it has yet to read its format, as the right half of a split may.
 func (b *batch) refusesNewCommand(g *group, c *command.Call) bool {
-	isKnown := g.applier.format.isKnown.Load() // first, since it is set last
+	isKnown := g.applier.format.isKnown.Load() // first, so that the format is no older
 	has, needs, reason := g.Format(), formats.V11, ""
 	switch first := &c.Commands[0]; {
 	case has >= formats.V11:

@@ -14,11 +14,11 @@ func TestANewCommandIsInvalidOnlyIfItMustWaitForAnOperator(t *testing.T) {
 		ofRange, final formats.Version
 		want           command.Status
 	}{
-		{"the cluster has the oldest format", true, formats.V9, formats.V9, command.Invalid},
 		{"the upgrade is not finalized", true, formats.V10, formats.V10, command.Invalid},
 		{"the range is about to switch", true, formats.V10, formats.V11, command.Unavailable},
 		{"a new range has yet to read its format", false, 0, formats.V11, command.Unavailable},
 		{"a node that has just started knows neither", false, 0, 0, command.Unavailable},
+		{"the cluster has format 9", true, formats.V9, formats.V9, command.Invalid},
 	} {
 		b, g := batch{host: new(Host)}, new(group)
 		b.host.wantedFormat.Store(uint32(c.final))
