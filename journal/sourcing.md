@@ -31,11 +31,12 @@ over ranges that split at random, and compares each allocation with a direct rea
 An ending used to free only the lines that were owed or held. A key that had given a part in an earlier step is neither (mutant `ending-forgets-a-key-that-gave-a-part`).
 
 In the simulator and in `larch chaos`, half of a cart's changes are sourced. The check of histories enumerates every allocation that a command of unknown outcome may have got,
-and judges each answer against the least and the most that its keys can have had to give. Fourteen doctored answers show that it can fail. Seeds that begin in format 10 send no sourcing.
+and judges each answer against the least and the most that its keys can have had to give. Fourteen doctored answers show that it can fail.
+So do four mutants that we put into the simulator, three of sourcing and one of the listing: the first seed that was tried caught each. Seeds that begin in format 10 send no sourcing.
 
 Those seeds found no fault in the protocol, and two beside it:
 
-- **A new range refused sourcing with `ERR`, and told its caller to finalize the upgrade.** The right half of a split has format 0 until it has read its state. It took one seed in 300.
+- **A new range refused sourcing with `ERR`, and told its caller to finalize the upgrade.** The right half of a split passes for format 9 until it has read its state. It took one seed in 300.
   We tried to show it on real nodes, with 32 callers through 40 splits, three times, and could not. So its test is a unit test. An import of a negative count had the same fault.
 - **The simulator's check of a restore was wrong.** It took a line that is not owed to hold what the version in force does. A key that a plan has left behind holds what it gave.
 
