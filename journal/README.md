@@ -65,6 +65,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A cart within one range is one entry](one-entry-carts.md) | We thought that a split which does nothing was the simplest, until we followed it through a recovery. |
 | [A rule keeps a group in one range, and each leader finds the edges in its own keys](rules.md) | We guessed that two workers would carry more of a store on sale than one. They carry half. |
 | [Sourcing is a change that takes several steps](sourcing.md) | None is recorded. |
+| [A page of carts ends before a cart that it would have to wait for](listing-carts.md) | We thought that short waits would not add up. |
 
 ## The history and backups
 
@@ -79,6 +80,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A backup is pruned without a lock](pruning-backups.md) | We first had a manifest that could be withdrawn, and one listing for both pins and bases. |
 | [An export takes each range back to one logical time, and a node settles the carts](export-of-one-moment.md) | We meant to drop every undecided change, but a reserve is confirmed before its record hears of it. |
 | [The history stays in order of key, and each change goes to one file](history-written-once.md) | We expected a general compressor to do most of the work. |
+| [The leader filters the feed, and a follower saves its cursor after delivery](feed-filter.md) | We first meant to add a field to gRPC's `FeedRead`, which an old node would have dropped. |
 
 ## Speed
 
@@ -163,6 +165,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [The Redis port refuses plain counters, and no longer guesses at libraries](the-redis-port-stops-guessing.md) | We took a full socket for a jam, though the pipeline was still being served. |
 | [An import creates no key unasked, and never goes on across a loss](import-is-told-or-refuses.md) | We expected the nodes' second scan to be the cost of the check. More of it was in the importer. |
 | [The Python and TypeScript packages own their retries, and send a batch in waves](client-packages.md) | We thought that only `TRYAGAIN` could hide an earlier copy that may have been applied. |
+| [One slow log has the commands of every API, and a flood of them is thinned](slow-log.md) | We took the token's name from the call, which a host clears. |
 
 ## The cluster
 

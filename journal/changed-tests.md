@@ -626,3 +626,15 @@ This review also ran mixed clusters with 1b15e70e, rollbacks, and the folders an
 | `TestALargeRunIsJournalledInPieces`, `TestARunThatLacksAPieceIsNotLoaded` | They leave no room for segments, which now take saves of several pieces. | As strict about pieces. The first was tried. `TestASaveOfSeveralPiecesGoesToASegmentWhole` covers the new path, and the review added `TestLargeSavesSurvivePowerCutsWhileRoomComesAndGoes` for the two together. |
 | `TestTheOldestIDsKeepTheirFiltersOnlyAsFarAsMemoryAllows` | Filters are folded before they are dropped. | Stricter: with ample memory it allows 20 reads in a thousand and not 50, with 140 KiB 83 and not 750, and it has one more case. |
 | `TestAFinderAgreesWithAMapWhereverThePagesAre` | Unchanged, but a search now tests its filters eight levels at a time. | It has at most six runs, and passed with two bugs put into the later levels. The review added `TestADeepTreeAgreesWithAMapHoweverMuchOfItIsInMemory`, which fails with either. |
+
+### Sourcing, and the slow log
+
+No independent review has judged these.
+
+| Test | Change |
+|---|---|
+| The simulator's `cut.check` | While a record has a plan, a line that is not owed must hold exactly the larger of `Held` and `Want`, and not `Held`. A key that sourcing has left behind holds what it gave. |
+| The shoppers | Half of a cart's changes are sourced, and some rounds list carts. |
+| `TestTheRecipesWorkAsWritten` | It also puts its prefix on the keys in expected replies. |
+| `TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges` | Its keys have stores, and it also checks totals and a restart. |
+| `TestRecoverReleasesStrayLinesAndNamesBrokenCarts` | It follows a reworded sentence of `verify`, with the same number. |

@@ -25,6 +25,10 @@ The same rule serves a cart that should have expired, and one that must ask its 
 - **We thought that a node of the last release would refuse the new read as unknown.** It takes every op from 16 on for a write, missed a write's last fields, and dropped the whole message with any
   other calls in it. The caller got `TRYAGAIN` after 3.75 s. A later read is now encoded with those fields, and that node answers `ERR` at once.
 
+- **We thought that short waits would not add up.** An independent review listed 3,000 carts beside 50 new ones a second, with 60 ms between regions, and got `TRYAGAIN` in eight tries of eight. Each wait let
+  new carts begin. A listing now awaits only the steps that had begun when it came to the range, and passes that time from page to page. Keeping it for one page alone did not help.
+  So a cart that ends during a listing may be left out while its units are still held.
+
 ## What it costs
 
 One range had 394,459 open carts of two lines, among two million that had just been sold. Three nodes and the caller shared four cores of a busy machine. These are medians in ms, from two rounds.

@@ -654,3 +654,5 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [An export showed holds that were not of its moment](export-misdates-holds.md)
 - [The client packages could apply a write twice, and mix up replies after a fork](client-packages-review.md)
 - [A recovery took the generation of an interrupted one](two-plans-share-a-generation.md)
+- [A new range refused a command of its own format](new-range-passes-for-an-old-format.md)
+- [The last release dropped a message that had a new read in it](later-read-is-malformed-to-the-last-release.md)

@@ -46,7 +46,29 @@ const (
 
 // CartScan lists the open carts whose names are from the key up to End, and is paged like a Scan. Each of its Items has
 // a cart's name, the version in force in N, and the milliseconds left in M.
+// The Value of a later page is the Arrival in the result of the one before.
 const CartScan Op = 97
+
+// Arrival is the logical time at which a CartScan came to a range. Its pages there await no step of a cart that began
+// later. The zero Arrival is none.
+type Arrival struct {
+	Range uint64 // stands for the range and its epoch, since the keys that a merge brings have another past
+	Time  LogicalTime
+}
+
+// Arrival returns that of an earlier page of a CartScan, if any.
+func (c *Command) Arrival() Arrival {
+	in := wire.ReadString(c.Value)
+	return Arrival{in.Uint(), LogicalTime(in.Int())}
+}
+
+// SetArrival notes it in a page of a CartScan.
+func (res *Result) SetArrival(a Arrival) { res.Shortfall, res.Held = int64(a.Range), int64(a.Time) }
+
+// KeepArrival has a CartScan go on with the Arrival of its last page.
+func (c *Command) KeepArrival(last *Result) {
+	c.Value = string(wire.Int(wire.Uint(nil, uint64(last.Shortfall)), last.Held))
+}
 
 // Cart reports whether the op is a caller's command on a cart or an adjustment.
 func (o Op) Cart() bool { return o == CartGet || o >= CartReserve && o <= CartSource }

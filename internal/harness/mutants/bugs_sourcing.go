@@ -17,12 +17,12 @@ var _ = register([]bug{
 		{cartSource, "s.Row.Available()-w.Keep", "s.Row.Available()"},
 	}},
 	{name: "new-range-passes-for-an-old-format", unit: "multiraft/host", edits: []edit{
-		{"multiraft/host/upgrade.go", "!isKnown || formats.Version(b.host.wantedFormat.Load()) >= needs", "!isKnown && false"},
+		{"multiraft/host/upgrade.go", "!isKnown ||", "!isKnown &&"},
 	}},
 	{name: "listing-shows-an-unsettled-cart", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/listcarts.go", "r.Step <= l.arrival.time", "false"},
+		{"statemachine/apply/listcarts.go", "r.Step <= l.arrival.Time", "false"},
 	}},
 	{name: "listing-awaits-later-carts", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/listcarts.go", "r.Step <= l.arrival.time", "true"},
+		{"statemachine/apply/listcarts.go", "r.Step <= l.arrival.Time", "true"},
 	}},
 })

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -66,8 +67,8 @@ type job struct {
 	work    *replica.Work
 	scout   *scout // of that, or nil
 	read    readindex.Read
-	began   time.Duration // of the read
-	arrival apply.Arrival // of a listing of carts
+	began   time.Duration   // of the read
+	arrival command.Arrival // of a listing of carts
 	task    func() error
 	message *saveMessage
 	alarm   alarm

@@ -140,6 +140,9 @@ func pageEnd(s Source, key string, c *command.Command) string {
 func (l *Listing) advance(p *page) bool {
 	c, res := &l.Command, &p.Results[0]
 	l.bytes, l.items = max(res.Size(), l.bytes/2), max(len(res.Items), l.items/2)
+	if c.Op == command.CartScan {
+		c.KeepArrival(res)
+	}
 	filter, _ := c.FeedFilter()         // it has been validated
 	res.Items = filter.Apply(res.Items) // the page may be from a leader that knows no filters
 	// A read of the history says where to go on by a whole Sweep, and any other by its Key alone.

@@ -1,9 +1,12 @@
 package apply
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -23,8 +26,8 @@ const maxCartPagePairs = 64 << 10
 // A page cannot wait for all its carts, since a busy range always has some that are unsettled. So it ends before the
 // first that must be awaited, and the page that begins at that name waits for that cart alone.
 //
-// No page awaits a step that began after its call had come. Nobody had been told that step's outcome by then, so the cart
-// may be listed as it was before. While a page waits, the earlier steps of all its carts therefore end together.
+// No page awaits a step that began after the listing came to the range. Nobody had been told that step's outcome by
+// then, so the cart may be listed as it was. All the waits of a listing in one range therefore overlap.
 type CartsPage struct {
 	call    *command.Call
 	records statedb.Excerpt
@@ -35,25 +38,21 @@ type CartsPage struct {
 	// A cart that expires before overdue should have ended. The running clock says how long the others have left.
 	overdue, runningClock time.Duration
 	record                carts.Scanner
-	arrival               Arrival
-}
-
-// Arrival is when a CartScan came to its range. A call keeps it while it waits. The zero Arrival stands for now.
-type Arrival struct {
-	epoch uint64 // the keys that a merge brings have another past
-	time  command.LogicalTime
+	arrival               command.Arrival
 }
 
 // OpenCartsPage begins a CartScan that came at a local time. It returns a CartsPage, which must be Read.
 // If the call must go to another range, or wait for more entries, it returns nil and gives the call its Status.
-func (m *Machine) OpenCartsPage(call *command.Call, began time.Duration, arrival *Arrival) (*CartsPage, error) {
+// A call that waits must keep its arrival, which begins as the zero value.
+func (m *Machine) OpenCartsPage(call *command.Call, began time.Duration, arrival *command.Arrival) (*CartsPage, error) {
 	call.Status, call.Results = command.Done, call.Results[:0]
 	if !m.owns(call) {
 		call.Status = command.Redirect
 		return nil, nil
 	}
-	if arrival.epoch != m.meta.Range.Epoch {
-		*arrival = Arrival{m.meta.Range.Epoch, m.meta.Logical}
+	here := xxh3.HashSeed(wire.Uint(nil, m.meta.Range.Epoch), uint64(m.meta.Range.ID))
+	if *arrival = cmp.Or(*arrival, call.Commands[0].Arrival()); arrival.Range != here {
+		*arrival = command.Arrival{Range: here, Time: m.meta.Logical}
 	}
 	l := &CartsPage{call: call, meta: m.meta, arrival: *arrival}
 	l.overdue, l.runningClock = m.shared.overdue(began), m.runningClock()
@@ -89,7 +88,7 @@ func (l *CartsPage) load(cart string, value []byte) (isCart bool, _ error) {
 // mustAwait reports whether the cart that was loaded last is known only after the driver's next step.
 func (l *CartsPage) mustAwait(cart string) bool {
 	r := &l.record.Record
-	hasEarlierStep := !r.Settled() && r.Step <= l.arrival.time
+	hasEarlierStep := !r.Settled() && r.Step <= l.arrival.Time
 	isOverdue := !r.State.Ended() && r.Expiry() < l.overdue
 	return hasEarlierStep || isOverdue || r.Checking || needsCheck(&l.meta, cart, r)
 }
@@ -115,6 +114,7 @@ func (l *CartsPage) Read(yield func()) error {
 	if !p.More && l.beyond {
 		p.More, p.Value = true, l.span.End
 	}
+	p.SetArrival(l.arrival)
 	l.call.Results = append(l.call.Results, p.Result)
 	return errors.Join(err, malformed)
 }
@@ -127,7 +127,7 @@ func (l *CartsPage) take(p *page, name, value []byte) error {
 	case !isCart:
 	case l.mustAwait(cart):
 		p.More = true
-	case r.State.Ended(), r.Tried.Number == 0 && !r.Settled(): // it has ended, or only begun, since the call came
+	case r.State.Ended(), r.Tried.Number == 0 && !r.Settled(): // it has ended, or only begun, since the listing came
 	default:
 		expiry := l.meta.Skipping.For(statedb.Carts, name).Back(r.Expiry())
 		left := rules.MillisLeft(expiry, l.runningClock, l.meta.Format)

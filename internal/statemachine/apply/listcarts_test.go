@@ -58,7 +58,7 @@ func TestAPageOfCartsAwaitsNoStepThatBeganAfterItsCall(t *testing.T) {
 	}
 	n.expectOfCart("denied", withLines(command.CartReserve, 1, "k", 1000), "INSUFFICIENT")
 	n.send(n.request("a", reserve))
-	var arrival Arrival
+	var arrival command.Arrival
 	call := &command.Call{Request: n.request("a", command.Command{Op: command.CartScan, N: 10})}
 	if page, err := n.owner("a").OpenCartsPage(call, n.now, &arrival); page != nil || err != nil {
 		t.Fatalf("the page does not wait for its first cart: %v", err)
@@ -73,6 +73,14 @@ func TestAPageOfCartsAwaitsNoStepThatBeganAfterItsCall(t *testing.T) {
 	if must(t, page.Read(func() {})); describeCartsPage(call) != `a1 changes1 denied0 then "k"` {
 		t.Errorf("got %s", describeCartsPage(call))
 	}
+
+	// Nor does a later page of that listing, though a new listing does.
+	call.Key = "changes"
+	call.Commands[0].KeepArrival(&call.Results[0])
+	if must(t, n.owner("a").Read(call, n.now)); describeCartsPage(call) != `changes1 denied0 then "k"` {
+		t.Errorf("the next page is %s", describeCartsPage(call))
+	}
+	n.expectCartsPage("changes", "waits")
 }
 
 func TestAPageOfCartsWaitsForOneThatShouldHaveExpired(t *testing.T) {
@@ -94,7 +102,7 @@ func TestAPageOfCartsIsOfTheMomentAtWhichItWasOpened(t *testing.T) {
 	n := stocked(t, "a")
 	n.expectOfCart("b", withLines(command.CartReserve, 1, "a", 1), "0")
 	call := &command.Call{Request: n.request("a", command.Command{Op: command.CartScan, N: 10})}
-	page, err := n.owner("a").OpenCartsPage(call, n.now, new(Arrival))
+	page, err := n.owner("a").OpenCartsPage(call, n.now, new(command.Arrival))
 	must(t, err)
 	n.expectOfCart("b", withLines(command.CartCommit, 1), "0")
 	n.expectOfCart("c", withLines(command.CartReserve, 1, "a", 1), "0")

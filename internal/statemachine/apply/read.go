@@ -36,7 +36,7 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 		}
 		return page.Read(func() {})
 	case command.CartScan:
-		page, err := m.OpenCartsPage(call, began, new(Arrival))
+		page, err := m.OpenCartsPage(call, began, new(command.Arrival))
 		if page == nil {
 			return err
 		}
