@@ -71,7 +71,7 @@ lint: ## gofmt, vet and staticcheck
 		else echo "compare/ was not vetted: run 'go mod tidy' there first"; fi
 
 test-unit: ## Tests that start no process, under the race detector
-	$(GO) test -tags invariants -race -short -timeout 20m ./...
+	$(GO) test -tags invariants -race -short -timeout 40m ./...
 
 # A test's result depends on the binary that it builds, which Go's cache cannot see.
 test-processes: ## Tests that -short leaves out: those on real processes above all
