@@ -164,6 +164,10 @@ func TestNoStepGivesARegionTheMajority(t *testing.T) {
 			want: "[1 3 4 5] ! -2 +2 wait [1 2 3 4 5] ! [1 2 3 4] ! -5 +5 wait [1 2 3 4 5] !",
 		},
 		{
+			name: "the second of a pair's emptied disks is noticed while the first is being dropped", replicas: 5,
+			voters: ids{1, 3, 4, 5}, broken: ids{5}, to: ids{1, 3, 4, 5}, want: "stuck:5",
+		},
+		{
 			name: "a range that is short of voters takes no second one from a region", replicas: 3,
 			voters: ids{1, 2}, to: ids{1, 2, 4}, want: "+4 wait stuck:1",
 		},
@@ -201,6 +205,17 @@ func TestTheNodesOfEachHomeLeadAlike(t *testing.T) {
 		}
 		if t.Logf("%s leads %.0f", region, rates); slices.Max(rates) > 1.15*mean || slices.Min(rates) < 0.85*mean {
 			t.Error("a node is more than 15% off its region's mean")
+		}
+	}
+}
+
+// The only node of a region keeps its replicas while it is draining, but is given no leadership.
+func TestARangeDoesNotWaitForAHomeThatIsDraining(t *testing.T) {
+	for state, want := range map[directory.State]error{directory.Active: errAwayFromHome, directory.Draining: nil} {
+		f := ruled(regionalFleet(3, 1, 1, 1), homeIn("west", "central"))
+		f.Nodes[2].State = state
+		if got := wholeView(f, 2).Misplacement(under(0, Copyset{1, 2, 3})); got != want {
+			t.Errorf("with its first home %v, a range that is led from its second has the obstacle %v", state, got)
 		}
 	}
 }

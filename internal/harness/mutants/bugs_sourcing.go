@@ -16,4 +16,13 @@ var _ = register([]bug{
 	{name: "sourcing-takes-safety-stock", unit: "statemachine/apply", edits: []edit{
 		{cartSource, "s.Row.Available()-w.Keep", "s.Row.Available()"},
 	}},
+	{name: "new-range-passes-for-an-old-format", unit: "multiraft/host", edits: []edit{
+		{"multiraft/host/upgrade.go", "!isKnown ||", "!isKnown &&"},
+	}},
+	{name: "listing-shows-an-unsettled-cart", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/listcarts.go", "r.Step <= l.arrival.Time", "false"},
+	}},
+	{name: "listing-awaits-later-carts", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/listcarts.go", "r.Step <= l.arrival.Time", "true"},
+	}},
 })
