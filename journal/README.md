@@ -130,6 +130,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [An aged node's tail comes from collections and bursts of expiries](the-aged-tail.md) | We thought that a sync which keeps its processor wastes it, and that a marking takes only a quarter of a node. |
 | [A read of many keys starts all its calls together](reads-of-many-keys.md) | We took rounds for the cause, and on a quiet machine there were none. |
 | [The trees stay, and a store-sized range asks them less](trees-of-a-store.md) | We expected 11 µs from giving followers the pool. It is full, and what they take, leaders lose. |
+| [At full size, 22,500 carts a second hold in a short trial](carts-at-full-size.md) | We loaded at four places that used to be four ranges. With a range for each store, one core applied them all. |
 
 ## Overload and memory
 
