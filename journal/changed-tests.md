@@ -638,3 +638,4 @@ No independent review has judged these.
 | `TestTheRecipesWorkAsWritten` | It also puts its prefix on the keys in expected replies. |
 | `TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges` | Its keys have stores, and it also checks totals and a restart. |
 | `TestRecoverReleasesStrayLinesAndNamesBrokenCarts` | It follows a reworded sentence of `verify`, with the same number. |
+| The packages' `TestAnErrorSpeaksForEveryAttempt` | Its two stories with a frozen node have a timeout of 9 s, and not 3. At a load average of 280, one client had no time left for its second attempt. A call may still end only 3 s late. |

@@ -58,11 +58,14 @@ func TestAnErrorSpeaksForEveryAttempt(t *testing.T) {
 				if story.attempts == 0 {
 					s.TimeoutMs = shortMs
 				}
+				if story.replies[0] == freeze { // that takes much of the timeout, and a starved client needs seconds to retry
+					s.TimeoutMs *= 3
+				}
 				d, begun := f.start(t, s), time.Now()
 				d.expect(story.request, story.want)
 				took := time.Since(begun).Milliseconds()
 				got, _ := nodes.log()
-				if story.attempts == 0 && (len(got) < 2 || took < shortMs/2 || took > 2*shortMs) {
+				if story.attempts == 0 && (len(got) < 2 || took < int64(s.TimeoutMs)/2 || took > int64(s.TimeoutMs)+shortMs) {
 					t.Errorf("%d attempts in %d ms do not fill the timeout", len(got), took)
 				} else if story.attempts > 0 && len(got) != story.attempts {
 					t.Errorf("%d attempts, want %d", len(got), story.attempts)
