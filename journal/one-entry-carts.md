@@ -100,10 +100,8 @@ in the lost half, a rerun of the cart sells the other half's keys again. If a ke
 | A key reads its history when a record in doubt writes to it | It has the same limits, and is a search of the history for each line of each new cart, for a day. |
 | The recovered half refuses unknown carts | That closes a store for a day. |
 | A split waits until every member has the log | No range with a dead member could split. |
-| A split has the keys list every sale of the id window | It is exact. But a store has 20 million, which is minutes of work and gigabytes, at a moment when it is too busy already. |
-| **That, but it stops after 256 steps once every member has the first `PrepareSplit`** | **Chosen.** Whichever member survives then has every sale that no key lists. |
-
-What is left is a survivor that is no longer a member, or a folder from a backup, in a store with more sales than those steps reach. The manual lists that.
+| A split has the keys list earlier sales, but stops after 256 steps once every member has the first `PrepareSplit` | We chose this first. It [sold a key twice](bugs/former-member-forgets-embedded-sale.md) after a recovery from a former member, an old folder or nothing. |
+| **A split has the keys list every sale of the id window** | **Chosen.** It is exact. A store can have 20 million, which is minutes of work and gigabytes. But carts never split a store for load, so no such split is urgent, and all but its first steps are a chore. |
 
 The survivor's own pieces must list their recent sales too, or the mend would take those for lost and make them again. A part sale is always listed at once, since a record does not keep its keys.
 A cart that was open on the survivor is ended as lost. We first meant to let it ask its keys like any other, but its check would run while they were still local, and pass.

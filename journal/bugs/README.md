@@ -34,7 +34,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Carts that fall due in a crowd expire late](crowd-of-carts-expires-late.md)
 - [A node that fell back to its old machine made a majority with an excused one](fall-back-past-excuse.md)
-- [A recovery from a former member can forget a sale that no split has listed](former-member-forgets-embedded-sale.md)
 - [A fast crystal ended a long hold early](fast-oscillator-ends-hold.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](fork-at-own-address.md)
 - [The history is cut under a reader that keeps up](history-gives-way.md)
@@ -656,3 +655,4 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A recovery took the generation of an interrupted one](two-plans-share-a-generation.md)
 - [A new range refused a command of its own format](new-range-passes-for-an-old-format.md)
 - [The last release dropped a message that had a new read in it](later-read-is-malformed-to-the-last-release.md)
+- [A recovery from a former member could forget a sale that no split had listed](former-member-forgets-embedded-sale.md)

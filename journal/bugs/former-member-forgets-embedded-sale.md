@@ -1,15 +1,23 @@
-# A recovery from a former member can forget a sale that no split has listed
+# A recovery from a former member could forget a sale that no split had listed
 
-**Open.** We found it by reasoning, while choosing [what a split does for a recovery](../one-entry-carts.md#a-recovery-across-a-split).
+**Found by** reasoning, while choosing [what a split does for a recovery](../one-entry-carts.md#a-recovery-across-a-split). No release had it.
 
-A cart that is sold within one range leaves its keys no memory of the sale. A split has them list earlier sales, but stops at about 35,000 once every member has the log that far.
-Suppose that one half then loses all its members, and is recovered from an old folder or a former member. A cart that was sold between that state and the split is unknown to the recovered
-half, and unlisted in the other. If its caller runs it again from its reserve, the other half's keys are sold twice. Their counts are then too low.
+A cart that is sold within one range leaves its keys no memory of the sale. A split had them list earlier sales, but stopped at about 35,000 once every member had the log that far.
+Suppose that one half then lost all its members, and was recovered from an old folder or a former member, or began empty. A cart that was sold between that state and the split was unknown to the recovered
+half, and unlisted in the other. If its caller ran it again from its reserve, the other half's keys were sold twice.
 
-| Cure | Why we have not taken it |
+| Cure | Why not, or why |
 |---|---|
-| List every sale of the id window | A store has 20 million. |
 | The other half notes up to when its list is incomplete, and does not vouch for a cart whose gap begins before that | It cannot tell a rerun from a new cart, so the store could sell nothing from that half for a day. |
-| `larch recover` reads the other half's history | That would find the sales of the last hour. It is the next thing to try. |
+| `larch recover` sees that note, and asks for the operator's word | The operator has no other way to get the cluster back, so the word would always be given. |
+| `larch recover` reads the other half's history | The history is an hour long, and a former member is usually older. |
+| **List every sale of the id window** | **Chosen.** It deletes the limit, and what the leader told the range of its members. |
 
-The test is `TestKnownIssueAFormerMemberForgetsASaleThatNoSplitHasListed`.
+**Wrong guess.** That listing a store's 20 million sales must be avoided because a split comes when the store is too busy already. By then we had
+[found that a split makes carts slower](../rules.md#load), and carts had stopped causing any. What is left is a split for size, for a rule or for an operator, and each of those can wait.
+It then costs, once, what the store would have stored without the rule.
+
+A split that takes minutes must not hold up its range's repairs and transfers, for which the rebalancer waits. So after 256 steps its caller is told that the range is getting ready,
+and the rest goes on by itself, as a chore. It stops if the disks are full.
+
+The test is `TestARecoveryFromBeforeASplitSellsNoKeyTwice`.

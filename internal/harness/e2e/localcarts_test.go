@@ -102,6 +102,25 @@ func TestASplitUnderTrafficPartsManyOpenCartsFromTheirKeys(t *testing.T) {
 	c.verify()
 }
 
+func TestASplitGoesThroughMoreSalesThanItsCallerWaitsFor(t *testing.T) {
+	t.Parallel()
+	const sold, keys = 4000, 40 // which take over 300 entries
+	c := start(t, devcluster.Config{})
+	shop := c.goClient()
+	var lines []client.Line
+	for i := range keys {
+		lines = append(lines, client.Line{Key: fmt.Sprint("zester", i), Quantity: 1})
+		c.script(fmt.Sprintf("STOCK.SET %s %d count -> OK", lines[i].Key, sold+1))
+	}
+	doMany(t, shop, sold, func(name string) client.Op { return client.CartReserve(name, 1, time.Hour, lines...) })
+	commit := func(name string) client.Op { return client.CartCommit(name, 1) }
+	doMany(t, shop, sold, commit)
+	c.verb("split n").prints()
+	doMany(t, shop, sold, commit)
+	c.script("STOCK.MGET zester0 zester39 -> [[1 0] [1 0]]")
+	c.verify()
+}
+
 // The backup's base has two ranges, so the restore divides carts that were made in one.
 func TestARestoreAcrossAMergeKeepsTheCartsOfTheMergedRange(t *testing.T) {
 	t.Parallel()

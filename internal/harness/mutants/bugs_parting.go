@@ -13,8 +13,8 @@ var _ = register([]bug{
 	{name: "split-lists-no-earlier-sale", edits: []edit{
 		{parting, " || r.SoldAt >= step.soldSince)", ")"},
 	}},
-	{name: "split-trusts-a-member-that-is-behind", unit: "statemachine/apply", edits: []edit{
-		{parting, " && cmd.Matched >= p.Since", ""},
+	{name: "split-passes-over-finished-carts", unit: "statemachine/apply", edits: []edit{
+		{parting, "p.Stage++", "p.Stage = statedb.PartingDone"},
 	}},
 	{name: "split-keeps-a-sale-that-no-key-lists", unit: "statemachine/carts", edits: []edit{
 		{cartLocal, "			v.After.list(v.Write)\n", ""},

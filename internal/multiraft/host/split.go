@@ -3,21 +3,32 @@ package host
 import (
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 )
 
-// ErrPreparingSplit refuses a split while the range readies its carts for another, or for an earlier request of the same.
+// ErrPreparingSplit says that the range is readying its carts for this split or another, which it will make unasked.
 var ErrPreparingSplit = fmt.Errorf("%w: it readies its carts for a split", replica.ErrBusy)
+
+var errNoRoomToSplit = fmt.Errorf("%w: its disks have no room to ready its carts for a split", replica.ErrBusy)
+
+const (
+	// awaitedSteps is how many steps of that are taken at once, while the split's caller waits. A store with a day's sales
+	// needs a hundred thousand more. Those are a chore, and the caller is let go, since it may have repairs to make.
+	awaitedSteps = 256
+	// stepTime is about what a step costs its three replicas together; see loadRowTime.
+	stepTime = 6 * time.Millisecond
+)
 
 // Split divides the range led here that holds key; child must be an unused id.
 // A key that already starts a range is a success. Unless the split is automatic, only an operator can undo it.
-// It takes some seconds if the range has a great many carts.
 func (h *Host) Split(key string, child keyspace.RangeID, automatic bool, done func(error)) {
 	g, done := h.ranges.groupAt(key), h.later(done)
-	h.prepareSplit(g, key, done, func() {
+	h.prepareSplit(g, key, done, func(done func(error)) {
 		h.awaitChild(g, done, func(r *replica.Replica) {
 			if d := r.Range(); d.IsFrozen() {
 				done(replica.ErrBusy)
@@ -32,33 +43,49 @@ func (h *Host) Split(key string, child keyspace.RangeID, automatic bool, done fu
 	})
 }
 
-// prepareSplit has a range ready its carts for a split, one entry at a time, and then calls ready. Otherwise it calls
-// fail. A range prepares for one split at a time, since a second would undo the progress of the first.
-func (h *Host) prepareSplit(g *group, key string, fail func(error), ready func()) {
+// prepareSplit has a range ready its carts for a split, one entry at a time, and then calls ready with what is to be told
+// of the outcome. A range prepares for one split at a time, since a second would undo the progress of the first.
+func (h *Host) prepareSplit(g *group, key string, done func(error), ready func(done func(error))) {
 	if g == nil || !g.hasEmbeddedCarts() {
-		ready()
+		ready(done)
 		return
 	}
 	if !g.preparingSplit.CompareAndSwap(false, true) {
-		fail(ErrPreparingSplit)
+		done(ErrPreparingSplit)
 		return
 	}
 	end := func(err error) {
 		if g.preparingSplit.Store(false); err == nil {
-			ready()
+			ready(done)
 		} else {
-			fail(err)
+			done(err)
 		}
 	}
 	var step func()
+	steps := 0
+	next := func() {
+		if steps++; steps == awaitedSteps {
+			done(ErrPreparingSplit)
+			done = func(error) {}
+		}
+		if steps < awaitedSteps {
+			step()
+		} else {
+			h.chores.Await(chores.Move, chores.Cost{Time: stepTime}, step)
+		}
+	}
 	step = func() {
 		within(g, end, func(r *replica.Replica) {
-			cmd := entry.AdminCommand{Kind: entry.PrepareSplit, Epoch: r.Range().Epoch, Key: key, Matched: r.MatchedByAll()}
+			if r.LacksDiskSpace() {
+				end(errNoRoomToSplit)
+				return
+			}
+			cmd := entry.AdminCommand{Kind: entry.PrepareSplit, Epoch: r.Range().Epoch, Key: key}
 			r.ProposeAdmin(cmd, h.later(func(err error) {
 				isRefused := errors.Is(err, replica.ErrChanged)
 				switch hasChanged := g.desc.Load().Epoch != cmd.Epoch; {
 				case err == nil, isRefused && hasChanged:
-					step()
+					next()
 				case isRefused:
 					end(nil)
 				default:

@@ -60,13 +60,5 @@ func (r *Replica) Status() Status {
 	return s
 }
 
-// MatchedByAll returns an index up to which every member is known to have the log. It is zero on a follower.
-func (r *Replica) MatchedByAll() (index uint64) {
-	if l := r.leadership; l != nil {
-		index = l.synced
-		for i := range l.followers {
-			index = min(index, l.followers[i].match)
-		}
-	}
-	return index
-}
+// LacksDiskSpace reports whether no majority had room for the last writes that this leader was given.
+func (r *Replica) LacksDiskSpace() bool { return r.proposer.diskFull }

@@ -18,10 +18,11 @@ import (
 
 // This file readies the embedded carts that a split would part from their keys; see carts.Local.Part.
 //
-// A store has hundreds of thousands. So its leader goes through them in small entries before it proposes the split, and
-// the range serves in between. That is only a saving: the split's own entry does whatever is left.
+// A store has hundreds of thousands open, and a day's sales besides. So its leader goes through them in small entries
+// before it proposes the split, and the range serves in between. That is only a saving: the split's own entry does whatever is left.
 //
-// Invariant: after a split, a range's own records explain all the embedded units of its rows.
+// Invariant: after a split, a range's own records explain all the embedded units of its rows, and all the sales of the id
+// window that its keys do not list. So a recovery may take either half from any earlier state, however old.
 
 // partingStep says how far to go through a range's records, and what to do to those that would be parted.
 type partingStep struct {
@@ -36,13 +37,9 @@ var (
 	wholeStep = partingStep{pairs: math.MaxInt, lines: math.MaxInt, ready: (*carts.Local).Part}
 )
 
-const (
-	// leastStepsOfSales is how many steps go through the finished records, however little need there seems to be.
-	leastStepsOfSales = 256
-	// partingPatience is how long a range waits for the next step. Nothing else tells it that its leader has given up
-	// the split, and until then it stores the lines of new carts that would be parted.
-	partingPatience = 10 * time.Second
-)
+// partingPatience is how long a range waits for the next step. Nothing else tells it that its leader has given up
+// the split, and until then it stores the lines of new carts that would be parted.
+const partingPatience = 10 * time.Second
 
 // dropSpentBoundaries follows the advance of the clock by an entry.
 func (m *Machine) dropSpentBoundaries(h entry.Header) {
@@ -55,18 +52,11 @@ func (m *Machine) dropSpentBoundaries(h entry.Header) {
 }
 
 // prepareSplit takes one step.
-//
-// The keys need to list a sale only if some replica lacks it, and a recovery goes on from that one. So once every member
-// has the entry from which new sales are listed, a store's whole day of sales need not be gone through.
 func (m *Machine) prepareSplit(cmd *entry.AdminCommand) (Effect, error) {
 	if m.meta.Format < formats.V11 {
 		return Effect{Refused: true}, nil
 	}
-	p := m.beginParting(cmd.Key)
-	if p.Stage == statedb.PartingSold && p.Steps >= leastStepsOfSales && cmd.Matched >= p.Since {
-		p.Stage = statedb.PartingDone
-	}
-	if p.Stage == statedb.PartingDone {
+	if m.beginParting(cmd.Key).Stage == statedb.PartingDone {
 		return Effect{Refused: true}, nil
 	}
 	err := m.takeStep(smallStep)
@@ -78,7 +68,7 @@ func (m *Machine) prepareSplit(cmd *entry.AdminCommand) (Effect, error) {
 func (m *Machine) beginParting(boundary string) *statedb.Parting {
 	p := &m.meta.Parting
 	if p.Key != boundary {
-		*p = statedb.Parting{Key: strings.Clone(boundary), Since: m.meta.Applied.Index}
+		*p = statedb.Parting{Key: strings.Clone(boundary)}
 	}
 	p.Until = m.meta.Clock + partingPatience
 	return p
@@ -131,8 +121,8 @@ func (m *Machine) partCartsOfPieces(pieces []Piece, earlierGaps []statedb.Gap) e
 func (m *Machine) takeStep(step partingStep) error {
 	p := &m.meta.Parting
 	names, next, err := m.findParted(p, step)
-	if p.From, p.Steps = next, p.Steps+1; next == "" {
-		p.Stage, p.Steps = p.Stage+1, 0
+	if p.From = next; next == "" {
+		p.Stage++
 	}
 	for i := 0; i < len(names) && err == nil; i++ {
 		err = m.partCart(names[i], step.ready)

@@ -9,16 +9,15 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/wire"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // prepareSplit takes one step, and reports whether there was any left to take.
-func (n *node) prepareSplit(key string, matched uint64) bool {
+func (n *node) prepareSplit(key string) bool {
 	m := n.owner(key)
-	cmd := entry.AdminCommand{Kind: entry.PrepareSplit, Epoch: m.meta.Range.Epoch, Key: key, Matched: matched}
+	cmd := entry.AdminCommand{Kind: entry.PrepareSplit, Epoch: m.meta.Range.Epoch, Key: key}
 	return !n.commit(m, cmd.Append(nil, n.header(m)), nil).Refused
 }
 
@@ -44,7 +43,7 @@ func TestASplitIsPreparedInSmallStepsWhileCartsComeAndGo(t *testing.T) {
 	const open = 2000
 	n := busyStore(t, open)
 	steps := 0
-	for stored := 0; n.prepareSplit("m", 0); steps++ {
+	for stored := 0; n.prepareSplit("m"); steps++ {
 		if n.storedLines()-stored > smallStep.lines {
 			t.Fatalf("step %d has stored %d lines", steps, n.storedLines()-stored)
 		}
@@ -69,7 +68,7 @@ func TestASplitIsPreparedInSmallStepsWhileCartsComeAndGo(t *testing.T) {
 
 func TestARangeEmbedsCartsAgainOnceASplitIsGivenUp(t *testing.T) {
 	n := busyStore(t, 1)
-	n.prepareSplit("m", 0)
+	n.prepareSplit("m")
 	n.pass(partingPatience + time.Second)
 	before := n.storedLines()
 	if n.expect(n.request("a", withLines(command.CartReserve, 1, "z", 1)), "0"); n.storedLines() != before {
@@ -79,72 +78,38 @@ func TestARangeEmbedsCartsAgainOnceASplitIsGivenUp(t *testing.T) {
 	n.expectHolds("z", "a=1 cart0000=1 ")
 }
 
-func TestEarlierSalesAreListedUntilEveryMemberHasThem(t *testing.T) {
-	defer func(usual partingStep) { smallStep = usual }(smallStep)
-	smallStep.lines = 1
-	const sold = leastStepsOfSales + 10
-	for _, allHaveThem := range []bool{false, true} {
-		n := busyStore(t, sold)
-		for i := range sold {
-			n.expect(n.request(fmt.Sprintf("cart%04d", i), withLines(command.CartCommit, 1)), "0")
-		}
-		matched, wantOfLast := n.owner("m").meta.Applied.Index, 1
-		if allHaveThem {
-			matched, wantOfLast = matched+1, 0
-		}
-		for n.prepareSplit("m", matched) {
-		}
-		n.split("m")
-		n.expectListedSales("z", "cart0000", 1)
-		n.expectListedSales("z", fmt.Sprintf("cart%04d", sold-1), wantOfLast)
-		n.expect(n.request("cart0000", withLines(command.CartCommit, 1)), "0")
-		n.expect(n.request("z", counts), fmt.Sprint(10000-sold))
-	}
-}
-
 // The cart is sold after the survivor's state and before a split, which leaves its record on one side and its key on the
-// other. The control has the split wait for a member that is behind, so that the key lists the sale.
-func TestKnownIssueAFormerMemberForgetsASaleThatNoSplitHasListed(t *testing.T) {
+// other. It is the last of many sales, and every member has the whole log, as when the survivor is a former member.
+func TestARecoveryFromBeforeASplitSellsNoKeyTwice(t *testing.T) {
 	defer func(usual partingStep) { smallStep = usual }(smallStep)
 	smallStep.lines = 1
-	const sold, last = leastStepsOfSales + 10, "cart9999"
+	const sold, last = 300, "cart9999"
 	reserve, commit := withLines(command.CartReserve, 1, "z", 1), withLines(command.CartCommit, 1)
-	leftAfterRerun := func(isSurvivorAMember bool) int64 {
-		n := busyStore(t, sold)
-		for i := range sold {
-			n.expect(n.request(fmt.Sprintf("cart%04d", i), commit), "0")
-		}
-		survivor := n.owner(last).meta
-		survivor.AddGap()
-		n.expect(n.request(last, reserve), "0")
-		n.expect(n.request(last, commit), "0")
-		matched := n.owner("m").meta.Applied.Index
-		if !isSurvivorAMember {
-			matched++
-		}
-		for n.prepareSplit("m", matched) {
-		}
-		n.split("m")
-		n.loseCommands(last)
-		n.owner(last).meta.Gaps = survivor.Gaps
-		for _, tree := range []statedb.Tree{statedb.Carts, statedb.IDs} {
-			n.owner(last).trees.Put(tree, statedb.CartName(nil, last), nil)
-		}
-		for _, c := range []command.Command{reserve, reserve, commit} {
-			n.send(n.request(last, c))
-			n.drive(last)
-		}
-		return n.send(n.request("z", counts)).Results[0].N
+	n := busyStore(t, sold)
+	for i := range sold {
+		n.expect(n.request(fmt.Sprintf("cart%04d", i), commit), "0")
 	}
-	const right = 10000 - sold - 1
-	if left := leftAfterRerun(true); left != right {
-		t.Fatalf("%d are left after a recovery from a member, and not %d", left, right)
+	survivor := n.owner(last).meta
+	survivor.AddGap()
+	n.expect(n.request(last, reserve), "0")
+	n.expect(n.request(last, commit), "0")
+	for n.prepareSplit("m") {
 	}
-	var wrong error
-	if left := leftAfterRerun(false); left != right {
-		wrong = fmt.Errorf("%d are left, and not %d", left, right)
+	n.split("m")
+	n.expectListedSales("z", "cart0000", 1)
+	n.expectListedSales("z", last, 1)
+	n.expect(n.request("cart0000", commit), "0")
+
+	n.loseCommands(last)
+	n.owner(last).meta.Gaps = survivor.Gaps
+	for _, tree := range []statedb.Tree{statedb.Carts, statedb.IDs} {
+		n.owner(last).trees.Put(tree, statedb.CartName(nil, last), nil)
 	}
-	knownissue.Expect(t, "former-member-forgets-embedded-sale", wrong)
+	for _, c := range []command.Command{reserve, reserve, commit} {
+		n.send(n.request(last, c))
+		n.drive(last)
+	}
+	n.expect(n.request("z", counts), fmt.Sprint(10000-sold-1))
 }
 
 func TestKeysListEverySaleOfACartThatWasSoldInParts(t *testing.T) {

@@ -79,7 +79,7 @@ const (
 const Upgrade Kind = 32
 
 // PrepareSplit readies some of the range's carts for a split at Key, and is refused once all are ready.
-// It also uses Epoch and Matched. It is new in format 11.
+// It also uses Epoch. It is new in format 11.
 const PrepareSplit Kind = 33
 
 // Skip has the range's clock leave out a stretch, so long after the entry as its At says. It also uses Epoch.
@@ -88,9 +88,6 @@ const Skip Kind = 40
 
 // skipTag is that of AdminCommand.Skip.
 const skipTag byte = 40
-
-// matchedTag is that of AdminCommand.Matched.
-const matchedTag byte = 33
 
 // voterTag comes before each of a Change's Voters.
 const voterTag byte = 1
@@ -110,8 +107,6 @@ type AdminCommand struct {
 	Asker   keyspace.ReplicaID
 	Bytes   int64 // what to add to the estimated size of the range's rows
 	Awaited bool  // by an operator, and so not to be left until the node has time
-	// Matched is an index up to which every member has the log.
-	Matched uint64
 	Skip    calendar.Skip
 
 	Automatic bool // no operator has asked for the split
@@ -250,7 +245,6 @@ func (c *AdminCommand) appendOptional(b []byte) []byte {
 		b = wire.Int(wire.Int(append(b, skipTag), c.Skip.At), c.Skip.By)
 	}
 	b = wire.OptionalUint(b, formatTag, c.Format)
-	b = wire.OptionalUint(b, matchedTag, c.Matched)
 	return wire.EndOptional(b, start)
 }
 
@@ -263,8 +257,6 @@ func (c *AdminCommand) readOptional(r *wire.Reader) {
 			c.Format = formats.Version(r.Uint())
 		case skipTag:
 			c.Skip = calendar.Skip{At: time.Duration(r.Int()), By: time.Duration(r.Int())}
-		case matchedTag:
-			c.Matched = r.Uint()
 		case automaticTag:
 			c.Automatic = true
 		case freezeTag:

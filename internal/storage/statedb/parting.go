@@ -11,11 +11,9 @@ import (
 // Invariant: no record that it has passed is embedded and has a key on the other side of Key.
 type Parting struct {
 	Key   string
-	Since uint64        // the index of the entry that began it
 	Until time.Duration // by the range's clock; it is given up unless another step comes by then
 	Stage PartingStage
 	From  string // the name in that stage's tree from which to go on
-	Steps int    // that the stage has taken
 }
 
 // PartingStage says which records a Parting is going through. The numbers are part of the disk format.
@@ -31,13 +29,12 @@ const (
 )
 
 func (p *Parting) append(b []byte) []byte {
-	b = wire.Int(wire.Uint(wire.Bytes(b, p.Key), p.Since), p.Until)
-	return wire.Int(wire.Bytes(wire.Uint(b, p.Stage), p.From), p.Steps)
+	return wire.Bytes(wire.Uint(wire.Int(wire.Bytes(b, p.Key), p.Until), p.Stage), p.From)
 }
 
 func readParting(r *wire.Reader) Parting {
-	p := Parting{Key: string(r.Bytes()), Since: r.Uint(), Until: time.Duration(r.Int())}
-	p.Stage, p.From, p.Steps = PartingStage(r.Uint()), string(r.Bytes()), int(r.Int())
+	p := Parting{Key: string(r.Bytes()), Until: time.Duration(r.Int())}
+	p.Stage, p.From = PartingStage(r.Uint()), string(r.Bytes())
 	if p.Stage > PartingDone {
 		r.Fail()
 	}
