@@ -119,7 +119,7 @@ func TestRowsAreSortedAndRepeatsFound(t *testing.T) {
 	rand.New(rand.NewPCG(1, 2)).Shuffle(rows, func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
 	text := strings.Join(lines, "")
 	s, next := checked(t, text), 0
-	for _, b := range slices.SortedFunc(slices.Values(s.blocks), func(a, b block) int { return strings.Compare(a.first, b.first) }) {
+	for _, b := range s.blocks {
 		for _, r := range rowsOf(t, s, b) {
 			if want := fmt.Sprintf("k%06d,%d\n", next, r.OnHand); lines[r.line-1] != want || !strings.HasPrefix(want, r.Key) {
 				t.Fatalf("row %d is %v", next, r)

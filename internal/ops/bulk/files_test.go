@@ -24,7 +24,6 @@ func read(t *testing.T, text string, format Format, pieceBytes int) (string, err
 	}
 	defer s.Close()
 	var rows []row
-	slices.SortFunc(s.blocks, func(a, b block) int { return strings.Compare(a.first, b.first) })
 	for _, b := range s.blocks {
 		rows = append(rows, rowsOf(t, s, b)...)
 	}

@@ -67,7 +67,7 @@ func (o *Outcome) Settled() int64 { return o.Earlier + o.Imported + o.Doubtful +
 type importer struct {
 	cluster *client.Client
 	source  *Source
-	record  *record // the senders only read its ID, Until and First
+	record  *record // the senders only read its ID, Until, First and blocks
 	Options
 
 	mu       sync.Mutex
@@ -101,12 +101,12 @@ func Import(ctx context.Context, cluster *client.Client, source *Source, opts Op
 func (m *importer) recall() error {
 	rec := m.record
 	m.outcome = Outcome{
-		Rows: m.source.Rows, Earlier: countRows(m.source.blocks[:rec.Done]) - rec.Unlisted,
+		Rows: m.source.Rows, Earlier: countRows(rec.blocks[:rec.Done]) - rec.Unlisted,
 		Refused: rec.Unlisted, Short: rec.UnlistedShort, Unlisted: rec.Unlisted + rec.UnlistedShort,
 		FinishedEarlier: rec.finished(), Problems: []LineError{}, Notes: m.source.Notes,
 	}
 	for _, s := range rec.Problems {
-		rows, err := m.source.spool.read(m.source.blocks[s.Block])
+		rows, err := m.source.spool.read(rec.blocks[s.Block])
 		if err != nil {
 			return err
 		}
@@ -201,7 +201,7 @@ func (m *importer) save() error {
 // the end of a range takes several loads. Each begins where the answer to the
 // last one says, so a later run, told the same answers, sends the same loads.
 func (m *importer) send(i int, inDoubt bool) error {
-	whole, err := m.source.spool.readPacked(m.source.blocks[i])
+	whole, err := m.source.spool.readPacked(m.record.blocks[i])
 	if err != nil {
 		return err
 	}

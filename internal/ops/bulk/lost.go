@@ -63,7 +63,7 @@ func (r *record) checkNothingLost(ctx context.Context, source *Source, lost loss
 	if since >= latestRecovery(r.cluster) {
 		return nil
 	}
-	s, err := surveyBlocks(ctx, r.cluster, source, source.blocks[:r.Claimed])
+	s, err := surveyBlocks(ctx, r.cluster, source, r.blocks[:r.Claimed])
 	if err == nil && s.lostIn > since {
 		return ErrBeganBeforeLoss
 	}

@@ -43,10 +43,7 @@ func (o *origin) compare(other *origin) int {
 // newOrigin describes an import that is about to begin. If it fails, the import must not begin, since nothing
 // could undo it.
 func newOrigin(ctx context.Context, cluster feedStarter, s *Source) (_ *origin, err error) {
-	first, last := s.blocks[0].first, s.blocks[0].last
-	for _, b := range s.blocks {
-		first, last = min(first, b.first), max(last, b.last)
-	}
+	first, last := s.blocks[0].first, s.blocks[len(s.blocks)-1].last
 	o := &origin{File: s.File, Name: s.ID, Began: time.Now().UTC(), Rows: s.Rows, First: []byte(first), Last: []byte(last)}
 	if o.Cursor, err = startFeed(ctx, cluster, o.span()); err != nil {
 		return nil, fmt.Errorf("noting the import's place in the history, for an undo: %w", err)

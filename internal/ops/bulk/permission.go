@@ -33,7 +33,7 @@ var ErrNotFinalized = errors.New("a negative count needs format 11: run larch up
 // permit fails if the rows that no run has claimed must not be sent. It notes in the record whether the stock-take may
 // create keys, so that a first load which is resumed is not refused for the stock that it has itself brought.
 func (r *record) permit(ctx context.Context, source *Source, create bool) error {
-	unclaimed := source.blocks[r.Claimed:]
+	unclaimed := r.blocks[r.Claimed:]
 	if r.Done < r.Blocks && source.Negative.Rows > 0 {
 		s, err := surveyKey(ctx, r.cluster, source.blocks[0].first)
 		if err != nil {

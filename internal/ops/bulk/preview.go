@@ -70,7 +70,7 @@ func DryRun(ctx context.Context, cluster *client.Client, source *Source, opts Op
 	var mu sync.Mutex
 	group, going := errgroup.WithContext(ctx)
 	group.SetLimit(previewers)
-	for i, b := range source.blocks[rec.Done:] {
+	for i, b := range rec.blocks[rec.Done:] {
 		if going.Err() != nil {
 			break
 		}

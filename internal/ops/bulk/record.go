@@ -41,6 +41,9 @@ type progress struct {
 	Claimed int             `json:"claimed"`
 	Until   client.Deadline `json:"deadline"` // the deadline of the blocks in doubt
 
+	// Places gives the order of the blocks, which these numbers count; see order.go.
+	Places int `json:"places,omitempty"`
+
 	// TrueSince is the latest recovery after which Claimed is known to be right; see lost.go.
 	TrueSince int64 `json:"true_since,omitempty"`
 
@@ -117,8 +120,9 @@ type record struct {
 	progress
 	cluster *client.Client
 	key     string
-	stored  []byte // nil if there is none
-	unsent  bool   // the stock-take is new, and the cluster has surely taken no word of it
+	blocks  []block // the source's, in the order of their sending
+	stored  []byte  // nil if there is none
+	unsent  bool    // the stock-take is new, and the cluster has surely taken no word of it
 }
 
 // recordPrefix identifies the import. It depends on the file's text, the columns chosen and the ID, and on nothing
@@ -143,15 +147,10 @@ func (s *Source) recordKeyEndingIn(shared sharedStart) string {
 
 // possibleRecordKeys are for a token that cannot list records. An ending is a start of every key as some build read
 // it, so these cover each build that agrees with this one on the least key or the greatest, or shares less.
-func (s *Source) possibleRecordKeys() ([]string, error) {
+func (s *Source) possibleRecordKeys() []string {
 	samples := []string{s.exactStart.text, s.tidyStart.text}
 	if len(s.blocks) > 0 {
-		byKey := func(a, b block) int { return strings.Compare(a.first, b.first) }
-		last, err := s.spool.read(slices.MaxFunc(s.blocks, byKey))
-		if err != nil {
-			return nil, err
-		}
-		samples = append(samples, slices.MinFunc(s.blocks, byKey).first, last[len(last)-1].Key)
+		samples = append(samples, s.blocks[0].first, s.blocks[len(s.blocks)-1].last)
 	}
 	var keys []string
 	for _, sample := range samples {
@@ -160,7 +159,7 @@ func (s *Source) possibleRecordKeys() ([]string, error) {
 		}
 	}
 	slices.Sort(keys)
-	return slices.Compact(keys), nil
+	return slices.Compact(keys)
 }
 
 func manner(format Format, notes Notes) string {
@@ -187,7 +186,7 @@ var ErrOtherRecord = errors.New("cannot go on from an earlier import of this fil
 func findRecord(ctx context.Context, cluster *client.Client, source *Source) (string, client.Result, error) {
 	others, err := listRecordKeys(ctx, cluster, source.recordPrefix())
 	if errors.Is(err, client.ErrForbidden) {
-		others, err = source.possibleRecordKeys()
+		others, err = source.possibleRecordKeys(), nil
 	}
 	if err != nil {
 		return "", client.Result{}, err
@@ -224,6 +223,7 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	}
 	r := &record{cluster: cluster, key: key, stored: res.Value}
 	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
+	r.blocks = inOrderOfSending(source.blocks, r.Places)
 	lost, err := readLosses(ctx, cluster, key)
 	if err != nil {
 		return nil, err
@@ -243,14 +243,17 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 			ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner, KnownOnly: true,
 			Replaced: r.standing(), EarlierIDs: r.latestIDs(),
 		}
-		r.unsent, r.First = true, isEmpty(ctx, cluster)
+		if r.Places, err = choosePlaces(ctx, cluster, source); err != nil {
+			return nil, err
+		}
+		r.blocks, r.unsent, r.First = inOrderOfSending(source.blocks, r.Places), true, isEmpty(ctx, cluster)
 	case r.Undone:
 		return nil, fmt.Errorf("%w, which has been undone: to set every count afresh, add --again or give a new --id",
 			ErrOtherRecord)
 	case !unreadable && !r.finished() && r.Manner != source.manner:
 		return nil, fmt.Errorf("%w, which read it as %q and not as %q: finish that with the same flags and build, "+
 			"or delete the key %q to set every count afresh", ErrOtherRecord, r.Manner, source.manner, r.key)
-	case unreadable || !r.fits(source.blocks):
+	case unreadable || !r.fits(r.blocks):
 		return nil, fmt.Errorf("%w, which another build made: delete the key %q to set every count afresh",
 			ErrOtherRecord, r.key)
 	}

@@ -38,10 +38,6 @@ const (
 	// pieceBytes of the file are parsed and sorted in memory, by each of up to maxSorters at once.
 	pieceBytes = 8 << 20
 	maxSorters = 8
-	// places, of about a range each, are sent to at once. One would keep a single
-	// core busy. With more, more of a store's flushes overlap, and are rewritten together.
-	places      = 4
-	placeBlocks = 512
 )
 
 // Source is a file that has been read through, found well formed, and sorted. It must be closed.
@@ -56,7 +52,7 @@ type Source struct {
 	spool  *spool
 	digest []byte  // of the text and its layout
 	manner string  // what else decides the rows; see progress.Manner
-	blocks []block // in the order in which they are sent
+	blocks []block // in order of key
 }
 
 // Check reads a whole file, so that all its bad rows are found before anything changes.
@@ -90,8 +86,8 @@ func check(ctx context.Context, file *cutter) (*Source, error) {
 		s.Close()
 		return nil, err
 	}
-	blocks := slices.Concat(runs...)
-	s.Rows, s.blocks = countRows(blocks), interleave(blocks)
+	s.blocks = slices.Concat(runs...)
+	s.Rows = countRows(s.blocks)
 	return s, nil
 }
 
@@ -182,21 +178,6 @@ func ascending(blocks []block) bool {
 		}
 	}
 	return true
-}
-
-// interleave puts sorted blocks in the order of their sending: in waves, each
-// of which takes blocks from several neighbouring places in turn.
-func interleave(blocks []block) []block {
-	order := make([]block, 0, len(blocks))
-	for wave := range slices.Chunk(blocks, places*placeBlocks) {
-		stride := (len(wave) + places - 1) / places
-		for first := range stride {
-			for i := first; i < len(wave); i += stride {
-				order = append(order, wave[i])
-			}
-		}
-	}
-	return order
 }
 
 // SplitKeys returns where to split so that the rows lie in about this many ranges, given the keys at which the
