@@ -35,6 +35,12 @@ var _ = register([]bug{
 	{name: "further-writes-ignore-the-bounds", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/lines.go", " || !m.meta.Range.Contains(key)", ""},
 	}},
+	{name: "sourcing-passes-over-what-the-cart-holds", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/carts/source.go", " && r.Held(l.Keys[0]) == 0", ""},
+	}},
+	{name: "sourcing-in-doubt-passes-over-its-own-sale", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/carts/source.go", " && r.Doubt == (Doubt{})", ""},
+	}},
 	{name: "later-sale-passes-for-the-first", unit: "statemachine/apply", edits: []edit{
 		{cartLine, "r.WasPacked && !r.HasReceipts &&", "r.WasPacked &&"},
 	}},

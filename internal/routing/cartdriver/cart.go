@@ -25,6 +25,7 @@ type cart struct {
 	note    carts.Note   // the replies to that step so far
 	silent  int          // how many of the owed lines have yet to reply
 	parked  int          // how many of its errands are in stalls
+	later   *laterKeys   // of the record's Change, or nil
 	bytes   int64
 	waiters []waiter // oldest first
 	place   int      // in Driver.awaited, if there are waiters
@@ -83,6 +84,12 @@ func (d *Driver) beginStep(c *cart, record *carts.Record, bytes int64) {
 			d.sender.add(errand{cart: c, step: record.Step, place: i})
 		}
 	}
+	if c.later != nil && c.later.change != record.Change {
+		c.later = nil
+	}
+	if record.Plan != "" {
+		d.readLaterKeys(c)
+	}
 }
 
 // account sets a cart's size and the count of its parked errands, which says towards which share of memory it counts.
@@ -117,6 +124,9 @@ func (d *Driver) hear(c *cart, place int, reply carts.Reply) {
 	c.note.Add(place, reply)
 	if c.silent--; c.silent != 0 {
 		return
+	}
+	if c.later != nil {
+		c.note.Empty = c.later.empty
 	}
 	d.sender.add(errand{cart: c, step: c.record.Step, place: theNote})
 	if c.note.Foregone() && len(c.waiters) > 0 {

@@ -70,6 +70,7 @@ type Driver struct {
 	agenda      agenda
 	docketBytes int64 // of all the ranges
 	sender      sender
+	keyReads    int // that the router has
 	stalls      stalls
 	tickAt      time.Duration // when the timer is next due, or zero
 	tickedAt    time.Duration

@@ -48,6 +48,11 @@ func (n *node) drive(cart string, onFullDisks ...string) (steps int) {
 				n.full = false
 			}
 		}
+		for later := range r.LaterKeys() {
+			if later.IsEmpty(&n.send(n.request(later.Key, command.Command{Op: command.StockGet})).Results[0]) {
+				note.Empty.Add(later.Index)
+			}
+		}
 		n.send(n.request(cart, command.Command{Op: command.CartNote, Value: string(note.Append(nil))}))
 	}
 	return steps

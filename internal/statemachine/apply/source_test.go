@@ -5,11 +5,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 func source(version int64, lines ...command.SourceLine) command.Command {
@@ -37,8 +39,8 @@ func allocate(available, held map[string]int64, lines []command.SourceLine) (hol
 func randomSourceLines(r *rand.Rand, keys []string) (lines []command.SourceLine) {
 	keys = slices.Clone(keys)
 	r.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	for range r.IntN(4) {
-		quantity, count := 1+r.Int64N(9), 1+r.IntN(3)
+	for left := r.IntN(4); left > 0 && len(keys) > 0; left-- {
+		quantity, count := 1+r.Int64N(9), 1+r.IntN(min(len(keys), 3+3*r.IntN(3)))
 		lines = append(lines, command.SourceLine{Quantity: quantity, Min: r.Int64N(quantity + 1), Keep: r.Int64N(3), Keys: keys[:count]})
 		keys = keys[count:]
 	}
@@ -99,6 +101,48 @@ func TestASourcingThatItsOwnRangeCanFillIsOneEntry(t *testing.T) {
 	if got := fmt.Sprint(result.Allocation()); got != "[{k 90}]" || n.storedLines() != 0 {
 		t.Errorf("it holds %s, and %d lines are stored", got, n.storedLines())
 	}
+}
+
+// emptyStores returns a node on which only the last of some keys has stock, and each has its own range.
+func emptyStores(t *testing.T, keys []string) *node {
+	n := oneStore(t)
+	for _, key := range keys {
+		n.split(key)
+	}
+	n.run(keys[len(keys)-1], add("delivery", 5))
+	return n
+}
+
+func TestASourcingPassesOverEmptyKeysInOneStep(t *testing.T) {
+	keys := strings.Split("m n o p q r s t u v", " ")
+	n := emptyStores(t, keys)
+	n.send(n.request("cart", source(1, command.SourceLine{Quantity: 2, Min: 2, Keys: keys})))
+	if steps := n.drive("cart"); steps != 3 {
+		t.Errorf("it took %d steps, and not one each for the first two keys and the last", steps)
+	}
+	n.expect(n.request("v", counts), "5/2")
+}
+
+func TestASourcingThatIsRunAgainAfterARecoveryAsksTheKeyThatItEmptied(t *testing.T) {
+	keys := strings.Split("m n o v", " ")
+	n := emptyStores(t, keys)
+	n.run("o", add("delivery", 2))
+	survivor := n.owner("cart").meta
+	survivor.AddGap()
+	order := source(1, command.SourceLine{Quantity: 2, Min: 2, Keys: keys})
+	run := func() {
+		for _, c := range []command.Command{order, withLines(command.CartCommit, 1)} {
+			n.send(n.request("cart", c))
+			n.drive("cart")
+		}
+	}
+	run()
+	n.loseCommands("cart")
+	n.owner("cart").meta.Gaps = survivor.Gaps
+	n.owner("cart").trees.Put(statedb.IDs, statedb.CartName(nil, "cart"), nil)
+	run()
+	n.expect(n.request("o", counts), "0")
+	n.expect(n.request("v", counts), "5")
 }
 
 func TestASourcingNamesAKeyOfTheWrongTypeAndHoldsNothing(t *testing.T) {

@@ -183,6 +183,9 @@ func ReplyOf(res *command.Result) Reply {
 // soldUpToPlace is the place under which a note has its SoldUpTo, after its refusals. Format 9 has none.
 const soldUpToPlace = -1
 
+// emptyPlace is the place under which a note has its Empty. It is new in format 11.
+const emptyPlace = -2
+
 // Append encodes n, as the Value of a CartNote.
 func (n *Note) Append(b []byte) []byte {
 	b = wire.Bool(wire.Int(wire.Int(b, n.Step), n.Latest), n.TooOld)
@@ -192,6 +195,12 @@ func (n *Note) Append(b []byte) []byte {
 	if n.SoldUpTo != 0 {
 		b = wire.Int(wire.Int(b, soldUpToPlace), n.SoldUpTo)
 	}
+	if n.Empty != (KeySet{}) {
+		b = wire.Int(b, emptyPlace)
+		for _, word := range n.Empty {
+			b = wire.Uint(b, word)
+		}
+	}
 	return b
 }
 
@@ -200,9 +209,14 @@ func DecodeNote(data string) (Note, error) {
 	in := wire.ReadString(data)
 	n := Note{Step: readTime(&in), Latest: readTime(&in), TooOld: in.Bool()}
 	for in.More() {
-		if place := int(in.Int()); place == soldUpToPlace {
+		switch place := int(in.Int()); place {
+		case soldUpToPlace:
 			n.SoldUpTo = in.Int()
-		} else {
+		case emptyPlace:
+			for i := range n.Empty {
+				n.Empty[i] = in.Uint()
+			}
+		default:
 			n.Refusals = append(n.Refusals, Refusal{place, readCode(&in), in.Int()})
 		}
 	}

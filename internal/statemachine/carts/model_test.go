@@ -540,6 +540,12 @@ func (m *model) notes(w *world, done func(string)) {
 				m.note(w, [keys]replies{a, b})
 				done(noteName(kinds))
 			})
+			if r.Plan != "" && kinds&(refused|gaveOne) != 0 {
+				m.eachStock(w, func() {
+					m.note(w, [keys]replies{a, b}, 0, 1)
+					done("note: the next key has been read, and was empty")
+				})
+			}
 		}
 	}
 }
@@ -558,9 +564,12 @@ func noteName(kinds replies) string {
 	return "note: the step is done"
 }
 
-func (m *model) note(w *world, kinds [keys]replies) {
+func (m *model) note(w *world, kinds [keys]replies, empty ...int) {
 	r := m.records[w.record]
 	n := carts.Note{Step: r.Step}
+	for _, index := range empty {
+		n.Empty.Add(index)
+	}
 	for i, it := range r.Items {
 		kind := kinds[keyOf(it)]
 		if kind >= 1<<afterCut {

@@ -17,6 +17,8 @@ type Note struct {
 	TooOld   bool
 	Refusals []Refusal
 	SoldUpTo int64 // the highest of the replies
+	// Empty has keys of the record's Plan that had nothing to give at some moment since its change began.
+	Empty KeySet
 }
 
 // Refusal is a line that could not grow.

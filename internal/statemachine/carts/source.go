@@ -2,6 +2,7 @@ package carts
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -18,6 +19,9 @@ import (
 //
 // The record's Plan is the command's lines. Each has become a count of the keys that it has left behind, which names them
 // in a refusal, and those that remain. The first of those is being asked, and its item's Want is what the line needs.
+//
+// A line that has been short once may have a long way to go. So the driver then reads its later keys, all at once, and the
+// note names those that had nothing to give. The line passes over them unasked. That can take nothing, however late it comes.
 //
 // Invariant: a line that has run out of keys has its minimum. So if all the keys of a step say yes, the change is granted.
 
@@ -44,6 +48,49 @@ func (r *Record) plan() (lines []planLine) {
 		}
 	}
 	return lines
+}
+
+// KeySet has some of a command's NamedKeys, by their indexes.
+type KeySet [command.MaxCartLines / 64]uint64
+
+// Add puts a key in the set.
+func (s *KeySet) Add(index int) { s[index/64] |= 1 << (index % 64) }
+
+// Has reports whether a key is in the set.
+func (s *KeySet) Has(index int) bool { return s[index/64]>>(index%64)&1 != 0 }
+
+// LaterKey is a key to which a line may yet turn.
+type LaterKey struct {
+	Key   string
+	Index int   // among the command's NamedKeys
+	Keep  int64 // the line's
+}
+
+// IsEmpty reports whether the answer to a StockGet of the key shows that it has nothing to give.
+func (k LaterKey) IsEmpty(counts *command.Result) bool {
+	return counts.Code == command.OK && counts.N-counts.Held <= k.Keep
+}
+
+// LaterKeys yields those that are worth reading for a Note's Empty.
+func (r *Record) LaterKeys() iter.Seq[LaterKey] {
+	return func(yield func(LaterKey) bool) {
+		for _, l := range r.plan() {
+			for i := 1; l.passed > 0 && i < len(l.Keys); i++ {
+				if !yield(LaterKey{l.Keys[i], l.first + l.passed + i, l.Keep}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// turn has a line leave its first key, and then any that are empty. A key of which the cart holds units still has those to
+// give. A record in doubt passes over none, since a key may be empty by a sale that the record has lost.
+func (r *Record) turn(l *planLine, empty *KeySet) {
+	l.Keys, l.passed = l.Keys[1:], l.passed+1
+	for len(l.Keys) > 0 && empty.Has(l.first+l.passed) && r.Held(l.Keys[0]) == 0 && r.Doubt == (Doubt{}) {
+		l.Keys, l.passed = l.Keys[1:], l.passed+1
+	}
 }
 
 // beginPlan has each of a command's lines turn to its first key.
@@ -97,7 +144,7 @@ func (r *Record) takeShortfalls(n *Note, at Moment) {
 		case command.Insufficient:
 			need := it.Want - min(max(refusal.Available, 0), it.Want)
 			it.Want -= need
-			if l.Keys, l.passed = l.Keys[1:], l.passed+1; len(l.Keys) > 0 && need > 0 && r.ask(l, need) {
+			if r.turn(l, &n.Empty); len(l.Keys) > 0 && need > 0 && r.ask(l, need) {
 				plan = l.append(plan)
 			} else if got := l.Quantity - need; len(l.Keys) == 0 && got < l.Min && code != command.WrongType {
 				code, shortages = command.Insufficient, command.AppendShortage(shortages, l.first, got)
