@@ -179,6 +179,15 @@ func (v *View) leaveJoint(r *Range) Action {
 	return Action{Change, keyspace.Change{Step: keyspace.LeaveJoint}}
 }
 
+// Successor returns the node that would lead r once its voters had changed, or zero if that is still this one.
+func (v *View) Successor(r *Range, voters Copyset) keyspace.NodeID {
+	joint, err := r.With(changeVoters(voters).Change)
+	if err != nil || slices.Contains(voters, v.Self) {
+		return 0
+	}
+	return v.successor(r, joint)
+}
+
 // successor returns a staying voter of a joint descriptor that can take the leadership, or zero.
 // It is the newest of those that are nearest to the range's home.
 func (v *View) successor(r *Range, joint *keyspace.Descriptor) (best keyspace.NodeID) {

@@ -24,7 +24,11 @@ const (
 	figures                    // rangeID, yes (it is willing), weight (as it counts for splits), load (all that it holds), effort
 	summons                    // rangeID: askFigures, and bring it to its left neighbour's copyset, for me to lead
 
-	preparing // rangeID: I will consent to lead it once its files are in memory, so ask again
+	preparing // rangeID: I will consent to lead it once I am ready to, so ask again
+
+	// A node of format 10 ignores these two.
+	askReady  // rangeID, role (take, or lead): you are about to become its voter, or its leader too
+	readiness // rangeID, yes (I am ready for that)
 )
 
 // role is a node's part in a move or a transfer.
@@ -111,6 +115,10 @@ func (s *Rebalancer) handle(from keyspace.NodeID, m message) {
 		s.send(from, s.receiver.answerOffer(from, m))
 	case preparing:
 		s.mover.hearPreparing(from, m.rangeID)
+	case askReady:
+		s.send(from, message{kind: readiness, rangeID: m.rangeID, yes: s.receiver.prepare(m.rangeID, m.role)})
+	case readiness:
+		s.mover.hearReadiness(from, m)
 	case consent:
 		s.mover.answered(from, m)
 	case withdraw:

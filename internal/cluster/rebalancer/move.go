@@ -31,6 +31,7 @@ type move struct {
 	copies     int // the parties that take a replica
 	agreed     bool
 	isOrdered  bool // the host has been told to make the transfer
+	induction  induction
 
 	began, offered, stepped time.Duration
 	waited                  time.Duration // before began, for its transferee to prepare

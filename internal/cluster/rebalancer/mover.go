@@ -265,6 +265,8 @@ func (v *mover) advance(m *move) {
 		v.finish(m)
 	case next.Step == keyspace.AddLearner:
 		v.change(m, keyspace.Change{Step: next.Step, Node: next.Node, Store: p.store})
+	case next.Step == keyspace.EnterJoint && v.awaitsNewcomers(m, next.Voters):
+		m.stepped = v.now() // that wait has a bound of its own
 	case next.Verb == placement.Change:
 		v.change(m, next.Change)
 	}

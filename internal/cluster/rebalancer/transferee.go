@@ -9,8 +9,9 @@ import (
 
 // This file decides when a node takes over a range that has callers, for the sake of balance.
 //
-// It first brings the range's files into memory, and answers each repeat of the offer that it is preparing. So a node
-// that comes back with cold caches gets its leaderships just as fast as it can warm them, and no caller waits for that.
+// It first applies the range's entries and brings its files into memory, and answers each repeat of the offer that it
+// is preparing. So a node that comes back with cold caches gets its leaderships just as fast as it can warm them, and
+// no caller waits for that.
 
 const (
 	// servedRate is the commands a second from which a range's next leader prepares for it.
@@ -36,10 +37,19 @@ func (r *receiver) answerOffer(from keyspace.NodeID, o message) message {
 	default:
 		answer = r.consider(from, o)
 	}
-	if answer.yes && !r.cfg.Host.PrepareToLead(o.rangeID) {
+	if answer.yes && !r.prepare(o.rangeID, lead) {
 		answer.kind = preparing
 	}
 	return answer
+}
+
+// prepare reports whether the node could take on a role in a range without keeping the range's callers waiting.
+// A replica answers nothing until it has applied its backlog, and Raft does not let it stand for election while a
+// change of members is in that backlog.
+func (r *receiver) prepare(id keyspace.RangeID, as role) (ready bool) {
+	isWarm := as != lead || r.cfg.Host.PrepareToLead(id)
+	status, _ := r.cfg.Host.Replica(id)
+	return isWarm && status.UnappliedBytes <= behindBytes
 }
 
 // isStopping reports whether a neighbour must be rid of its leaderships, so that being busy is no reason to decline

@@ -23,6 +23,8 @@ type Status struct {
 	Format     formats.Version
 	// AwaitingSave counts the committed entries that a follower is leaving to its leader's next save.
 	AwaitingSave int64
+	// UnappliedBytes is the size of the committed entries that have yet to be applied here.
+	UnappliedBytes int
 	// StaysFrozen says that the range is led here, and has been frozen for longer than a merge or its abort takes.
 	StaysFrozen bool
 	// Dismissed says that the replica has left its range, and is kept until its keys are seen to be served elsewhere.
@@ -88,6 +90,7 @@ func (g *group) status() Status {
 	s.Status = g.replica.Status()
 	s.Applied = max(s.Applied, min(a.applied.Load(), s.Committed))
 	s.Durable = max(s.Durable, min(g.durable.Load(), s.Applied))
+	s.UnappliedBytes = g.log.BytesAfter(s.Applied) - g.log.BytesAfter(s.Committed)
 	return s
 }
 
