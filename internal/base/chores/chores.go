@@ -50,6 +50,9 @@ var claims = [kinds]struct{ weight, floor float64 }{
 const (
 	// busyLoad is the share of its processors up to which a node with callers takes on more than the floor.
 	busyLoad = 0.6
+	// The floors of bytes are byteFloorTimes those of time. Callers that fill the processors leave most of the network
+	// and the disk, and a chore that only copies files takes little else.
+	byteFloorTimes = 4
 	// A node has callers for callersLinger after it has served callersPerSec commands a second.
 	callersPerSec, callersLinger = 100, time.Second
 	// samplePeriod is how often the share is adjusted. A sample that is older than staleSample says nothing of now.
@@ -205,22 +208,23 @@ func (b *Budget) charge(k Kind, cost Cost, began, now time.Duration) {
 
 // price returns how long a piece puts off the next of its kind. It needs the lock.
 func (b *Budget) price(k Kind, cost Cost, now time.Duration) time.Duration {
-	share, seconds := b.share(k, now), float64(cost.Bytes)/float64(b.cfg.BytesPerSec)
-	if share < 1 { // otherwise the processors are their own limit, and a Time that is only an estimate must not lower it
-		seconds = max(seconds, min(cost.Time, longestPiece).Seconds()/float64(b.cfg.Cores))
+	seconds := float64(cost.Bytes) / float64(b.cfg.BytesPerSec) / b.share(k, now, byteFloorTimes)
+	// With the whole node the processors are their own limit, and a Time that is only an estimate must not lower it.
+	if share := b.share(k, now, 1); share < 1 {
+		seconds = max(seconds, min(cost.Time, longestPiece).Seconds()/float64(b.cfg.Cores)/share)
 	}
-	return time.Duration(seconds / share * float64(time.Second))
+	return time.Duration(seconds * float64(time.Second))
 }
 
-// share returns the part of the node that a kind may take now. It needs the lock.
-func (b *Budget) share(k Kind, now time.Duration) float64 {
+// share returns the part of the node that a kind may take now, with floors so many times as high. It needs the lock.
+func (b *Budget) share(k Kind, now time.Duration, floorTimes float64) float64 {
 	all, weights := b.spare, 0.0
 	if now >= b.callersUntil {
 		all = 1
 	}
 	for other, claim := range claims {
 		if Kind(other) == k || now < b.accounts[other].activeUntil {
-			all, weights = max(all, claim.floor), weights+claim.weight
+			all, weights = max(all, floorTimes*claim.floor), weights+claim.weight
 		}
 	}
 	return all * claims[k].weight / weights

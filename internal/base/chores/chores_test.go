@@ -113,6 +113,17 @@ func TestBytesAreLimitedAndNoneAreSavedUp(t *testing.T) {
 	}
 }
 
+func TestABusyNodeStillSendsAQuarterOfItsBytes(t *testing.T) {
+	n, turns := newNode(t, 0.9), 0
+	n.World.Run(time.Second)
+	for range 100 {
+		n.Budget.Await(Move, Cost{Bytes: 1 << 16}, func() { turns++ })
+	}
+	if n.World.Run(4*time.Second - 10*time.Millisecond); turns != 16 {
+		t.Errorf("%d pieces of 64 KiB began in four seconds, on a busy node of 1 MiB a second", turns)
+	}
+}
+
 func TestJobsRunAFewAtATimeAndAllEnd(t *testing.T) {
 	n := newNode(t, 0.9)
 	running, most, ended := 0, 0, 0

@@ -80,6 +80,7 @@ const (
 // Snapshots.
 const (
 	SnapshotSent        Event = "snapshot-sent"
+	SnapshotByFiles     Event = "snapshot-by-files"   // some of its files go as they are
 	SnapshotResumed     Event = "snapshot-resumed"    // it goes on from a chunk that was lost
 	SnapshotOverlapped  Event = "snapshot-overlapped" // refused: another replica here still covers its keys
 	SnapshotOverApplies Event = "snapshot-over-applies"

@@ -19,7 +19,7 @@ import (
 // fillFile names the lineage of the tentative ranges. It is written before the first, and is part of the disk format.
 const fillFile = "restore-lineage"
 
-// maxIntakes bounds the ranges that are arriving at once, each with a file in memory. One more is refused.
+// maxIntakes bounds the ranges that are arriving at once, each with an open file. One more is refused.
 const maxIntakes = 64
 
 // filling is what a folder has been sent since it was opened.
@@ -50,7 +50,8 @@ func (f *Folder) Fill(o Order) error {
 	}
 	installed, err := intake.Take(o.Parcel)
 	if installed || err != nil {
-		delete(f.filling.arriving, o.Range) // the files of one that failed go when the folder is next opened
+		intake.Discard()
+		delete(f.filling.arriving, o.Range)
 		f.filling.installed[o.Range] = err == nil
 	}
 	return err

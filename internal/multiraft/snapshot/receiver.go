@@ -94,7 +94,12 @@ func (r *receiver) handleOffer(in *incoming, body *wire.Reader) {
 
 func (r *receiver) ask(in *incoming) {
 	in.heardAt = r.cfg.Runtime.Now()
-	r.cfg.Network.Send(in.from, peer.Snapshot, header(want, in.id, in.wanted))
+	r.sendWant(in)
+}
+
+// sendWant also tells the sender that the receiver is still there.
+func (r *receiver) sendWant(in *incoming) {
+	r.cfg.Network.Send(in.from, peer.Snapshot, wire.Int(header(want, in.id, in.wanted), r.cfg.Store.RoomForFiles()))
 }
 
 // silence returns for how long nothing has been heard of a transfer, nor any chunk from its sender.
@@ -112,7 +117,7 @@ func (r *receiver) watch(in *incoming) {
 				r.finish(in, Failed)
 				return
 			case r.cfg.Runtime.Now() > in.heardAt+transferTimeout: // a sender that has forgotten the transfer says so
-				r.cfg.Network.Send(in.from, peer.Snapshot, header(want, in.id, in.wanted))
+				r.sendWant(in)
 			}
 			r.watch(in)
 		})

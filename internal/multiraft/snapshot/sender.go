@@ -146,7 +146,7 @@ func (o *outgoing) reminder() []byte {
 	return wire.Uint(header(enquiry, o.id, min(o.staged, lastMade)), o.enquiries)
 }
 
-func (s *sender) handle(from keyspace.NodeID, k kind, id, number uint64) {
+func (s *sender) handle(from keyspace.NodeID, k kind, id, number uint64, roomBytes int64) {
 	o, now := s.active[id], s.cfg.Runtime.Now()
 	switch {
 	case o == nil && k == want:
@@ -167,7 +167,7 @@ func (s *sender) handle(from keyspace.NodeID, k kind, id, number uint64) {
 		o.offer = nil
 		o.line.window.noteRoundTrip(now - o.beganAt)
 		o.beginWait(now)
-		o.Capture(func(view *statedb.View) { s.worker.Do(func() { s.captured(o, view) }) })
+		o.Capture(func(view *statedb.View) { s.worker.Do(func() { s.captured(o, view, roomBytes) }) })
 	case number == o.staged:
 		o.heardAt = now
 	default:
@@ -196,11 +196,14 @@ func (s *sender) noteStaged(o *outgoing, staged uint64, now time.Duration) {
 	s.goOn(o)
 }
 
-func (s *sender) captured(o *outgoing, view *statedb.View) {
+func (s *sender) captured(o *outgoing, view *statedb.View, roomBytes int64) {
 	o.view = view
 	if view == nil || s.active[o.id] != o {
 		s.finish(o, Failed)
 		return
+	}
+	if view.CopyFiles(roomBytes) {
+		s.cfg.Observer.Event(observe.SnapshotByFiles, o.Range.ID)
 	}
 	s.goOn(o)
 }

@@ -6,9 +6,9 @@
 //
 //	sender                      receiver
 //	offer(descriptor, size) ->  Reserve
-//	Capture                 <-  want(0)
-//	chunk(0, Meta, pairs)   ->  staged
-//	chunk(1, pairs)         ->
+//	Capture                 <-  want(0, room)
+//	chunk(0, Meta, file)    ->  staged
+//	chunk(1, file)          ->
 //	                        <-  want(1)
 //	...
 //	chunk(n, last, pairs)   ->  staged, and then installed
@@ -18,7 +18,10 @@
 // way. If it was lost, the transfer goes on from that chunk. It does so even after a long silence: see patience.
 // It does not outlast a restart of either end.
 //
-// A node of format 10 sends one chunk at a time, and drops a chunk that comes early. Each is a case of this protocol.
+// A range's files go as they are if the receiver has the room, and the rest goes as pairs; see statedb.View.CopyFiles.
+//
+// A node of format 10 sends one chunk at a time, drops a chunk that comes early, and claims no room for files.
+// Each is a case of this protocol.
 //
 // The receiving replica does not change until the last chunk has been staged, so a transfer may
 // fail at any earlier point. Every reservation is either installed or cancelled, exactly once.
@@ -164,8 +167,8 @@ type kind uint8
 
 const (
 	offer     kind = iota + 1 // the replica id; then the size and the descriptor
-	want                      // the number of the first chunk that has not been staged; also says "still here"
-	chunk                     // its number; then whether it is the last, the Meta and the members' incarnations if it is the first, and pairs
+	want                      // the number of the first chunk that has not been staged; then the room for files
+	chunk                     // its number; then whether it is the last, the Meta and the members' incarnations if it is the first, and state
 	end                       // the Outcome
 	withdrawn                 // the sender has given up
 	preparing                 // the sender is still there, but has no chunk yet
@@ -184,7 +187,11 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 		return r.Err()
 	}
 	if k == want || k == end || k == missed {
-		s.sender.worker.Do(func() { s.sender.handle(from, k, id, number) })
+		var roomBytes int64
+		if k == want && r.More() {
+			roomBytes = r.Int()
+		}
+		s.sender.worker.Do(func() { s.sender.handle(from, k, id, number, roomBytes) })
 	} else {
 		to := &s.receivers[id%uint64(len(s.receivers))]
 		to.worker.Do(func() { to.handle(from, k, id, number, r) })

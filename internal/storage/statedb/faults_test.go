@@ -66,6 +66,13 @@ var wholeRangeChanges = map[string]func(*shop, *Meta){
 		view.Meta.Applied = m.Applied
 		must(s.t, stage(s.t, view, s.Store, 32<<10).Install())
 	},
+	"a snapshot by files": func(s *shop, m *Meta) {
+		view := s.Range(m.Range.ID).View(m)
+		m.Applied.Index++
+		view.Meta.Applied = m.Applied
+		view.CopyFiles(math.MaxInt64)
+		must(s.t, stage(s.t, view, s.Store, 32<<10).Install())
+	},
 	"an erasure": func(s *shop, m *Meta) {
 		must(s.t, s.Range(m.Range.ID).Erase(1))
 		s.metas = nil

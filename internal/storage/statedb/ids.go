@@ -30,7 +30,7 @@ func (r *Range) BytesPerID() int64 {
 	return all.logical / cmp.Or(all.pairs, 1)
 }
 
-// markArchive does for a tree of IDs that has been loaded what its output did when it was written.
+// markArchive does for a tree of IDs that has been loaded or copied what its output did when it was written.
 func (t *tree) markArchive(longMergeBytes int64) {
 	for layers := t.current(); len(layers) > 0; layers = layers[runLength(layers):] {
 		run := layers[:runLength(layers)]

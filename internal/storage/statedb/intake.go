@@ -70,11 +70,7 @@ func deliverMerged(t Tree, runs []*sortedrun.Run, b Bounds, send func(parcel []b
 }
 
 // An Intake is an Image on its way into a store. Nothing in the store changes until the last parcel.
-type Intake struct {
-	*Staging
-	files   [trees][]layer
-	partial []byte // of the file that is arriving
-}
+type Intake struct{ *Staging }
 
 // BeginIntake takes an image's first parcel.
 func (s *Store) BeginIntake(parcel []byte) (*Intake, error) {
@@ -99,7 +95,7 @@ func (it *Intake) Take(parcel []byte) (installed bool, _ error) {
 		pairs := in.Int()
 		return false, cmp.Or(in.Err(), it.takePairs(t, pairs, in.Rest()))
 	case kind == fileParcel:
-		return false, it.takeFile(t, &in)
+		return false, it.addToFile(t, &in)
 	}
 	return false, ErrBadSnapshot
 }
@@ -109,41 +105,9 @@ func (it *Intake) takePairs(t Tree, pairs int64, data []byte) error {
 	return it.add(t, pairs, data)
 }
 
-func (it *Intake) takeFile(t Tree, in *wire.Reader) error {
-	summary, l := readLayer(in)
-	if it.partial = append(it.partial, in.Rest()...); int64(len(it.partial)) < summary.Bytes {
-		return in.Err()
-	}
-	parsed, err := sortedrun.Parse(summary, it.partial)
-	if err != nil {
+func (it *Intake) install() error {
+	if err := it.finish(); err != nil {
 		return err
-	}
-	if l.Run, err = it.store.folder.Copy(parsed); err != nil {
-		return err
-	}
-	it.files[t], it.partial = append(it.files[t], l), it.partial[:0]
-	return nil
-}
-
-func (it *Intake) install() (err error) {
-	for _, t := range imageTrees {
-		if it.outputs[t] != nil {
-			if it.made[t], err = it.outputs[t].finish(); err != nil {
-				return err
-			}
-		}
-		it.made[t] = append(it.made[t], it.files[t]...)
-		it.garbage[t] = logicalBytesOutside(it.files[t], t.Bounds(it.Meta.Range.Span))
 	}
 	return it.Install()
-}
-
-// logicalBytesOutside estimates what some files have of other ranges' keys.
-func logicalBytesOutside(files []layer, b Bounds) (outside int64) {
-	for _, l := range files {
-		if e := l.Extent(); e == nil || !b.contain([]byte(e.First)) || !b.contain([]byte(e.Last)) {
-			outside += int64(float64(l.Logical) * (1 - float64(l.BytesWithin(b.Lower, b.Upper))/float64(l.Bytes)))
-		}
-	}
-	return outside
 }

@@ -103,6 +103,9 @@ func (s *shop) split(m *Meta, key string) {
 func (s *shop) reinstall(m *Meta, erase bool) {
 	r := s.Range(m.Range.ID)
 	view := r.View(m)
+	if m.Applied.Index%2 == 0 {
+		view.CopyFiles(math.MaxInt64)
+	}
 	if erase {
 		must(s.t, errors.Join(r.Erase(0), s.Flush(), s.Reclaim()))
 	}

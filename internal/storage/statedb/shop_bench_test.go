@@ -231,6 +231,31 @@ func costSoFar() cost {
 	return cost{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), float64(allocated[0].Value.Uint64())}
 }
 
+// BenchmarkSnapshot gives the processor time that each end of a snapshot takes for a row.
+func BenchmarkSnapshot(b *testing.B) {
+	sender, meta := newBenchStore(b), statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, nil)}
+	sender.load(&aisle{}, meta)
+	for name, roomBytes := range map[string]int64{"pairs": 0, "files": math.MaxInt64} {
+		b.Run(name, func(b *testing.B) {
+			receiver, chunk := newBenchStore(b), []byte(nil)
+			sender.reset()
+			for b.Loop() {
+				view, st := sender.Range(meta.Range.ID).View(&meta), receiver.Stage(meta)
+				view.CopyFiles(roomBytes)
+				for last, err := false, error(nil); !last; check(b, err) {
+					sender.add(func() { chunk, last, err = view.Next(chunk[:0], 128<<10) })
+					receiver.add(func() { check(b, st.Add(chunk, last)) })
+				}
+				view.Close()
+				st.Discard()
+				check(b, receiver.Sweep())
+			}
+			b.ReportMetric(float64(sender.cpu)/float64(b.N*rowsPerRange), "send-ns/row")
+			b.ReportMetric(float64(receiver.cpu)/float64(b.N*rowsPerRange), "receive-ns/row")
+		})
+	}
+}
+
 // benchStore is a Store, and what its saves and merges have taken.
 type benchStore struct {
 	*statedb.Store

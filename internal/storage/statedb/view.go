@@ -16,6 +16,8 @@ type View struct {
 	OnPair func(t Tree, key, value []byte)
 
 	runs [trees][]*sortedrun.Run
+	// files says which of the runs may be copied as they are; see CopyFiles.
+	files [trees]ownFiles
 
 	tree   Tree             // that is being read
 	reader *sortedrun.Merge // of that tree, once it has been begun
@@ -27,7 +29,7 @@ type View struct {
 func (r *Range) View(meta *Meta) *View {
 	v := &View{Meta: meta.Clone()}
 	for t := range trees {
-		v.runs[t] = r.hold(t)
+		v.runs[t], v.files[t] = r.holdWithFiles(t)
 	}
 	return v
 }
@@ -42,7 +44,8 @@ func (v *View) Close() {
 // without leaves a tree out of whatever is then read from the view.
 func (v *View) without(t Tree) *View {
 	unref(v.runs[t])
-	v.runs[t] = nil
+	v.files[t].release()
+	v.runs[t], v.files[t] = nil, ownFiles{}
 	return v
 }
 
@@ -56,10 +59,10 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 		}
 		forgotten := v.Meta.forgotten()[v.tree]
 		for in := v.reader; in.Next(); {
-			if v.Meta.sectorHides(v.tree, in.Key, in.Value) {
-				continue
-			}
-			if v.tree.counts(in.Key, in.Value, forgotten, v.Meta.horizon()) && !visit(v.tree, in.Key, in.Value) {
+			// A pair that does not count must still hide an older one in a file that is copied.
+			isWanted := v.files[v.tree].areCopied ||
+				!v.Meta.sectorHides(v.tree, in.Key, in.Value) && v.tree.counts(in.Key, in.Value, forgotten, v.Meta.horizon())
+			if isWanted && !visit(v.tree, in.Key, in.Value) {
 				return false, nil
 			}
 		}
@@ -86,7 +89,14 @@ func (v *View) Each(t Tree, visit func(key, value []byte)) error {
 
 // Next appends about maxBytes of the view's pairs to b, going on from the last call, and reports whether
 // they were the last. For each tree, a chunk has a bound on how many pairs it holds in all, and one page.
+// After CopyFiles, the chunks of those files come first.
 func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error) {
+	for t := range trees {
+		if files := &v.files[t]; files.areCopied && len(files.layers) > 0 {
+			chunk, err = files.appendChunk(b, t, maxBytes)
+			return chunk, false, err
+		}
+	}
 	var pages [trees][]byte
 	var builders [trees]page.Builder
 	for t := range trees {
