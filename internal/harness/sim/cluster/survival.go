@@ -41,9 +41,26 @@ func (a *audit) checkSurvival(m *Machine, d *keyspace.Descriptor) {
 	if before.Epoch+1 < d.Epoch || a.unjudged[numberIn(before, before.Epoch)] {
 		return // the step was not the cluster's own, or was not meant to heed regions
 	}
-	if a.placesByRegion(m) && a.isSafe(before) && !a.isSafe(d) {
+	if a.placesByRegion(m) && a.isSafe(before) && !a.isSafe(d) && !a.onlyDropsExcused(d) {
 		a.c.Failf("%v has %v, which the loss of one region or zone would stop; before that it was %v", m, d, before)
 	}
+}
+
+// onlyDropsExcused reports whether a joint descriptor does nothing but remove members that an operator has excused.
+// Those must leave before any other change, whatever the range then survives.
+func (a *audit) onlyDropsExcused(d *keyspace.Descriptor) bool {
+	var excuses []keyspace.Excuse
+	for _, m := range a.c.Machines {
+		for _, o := range m.orders {
+			if excuses = append(excuses, o.Excuses...); o.Plan != nil {
+				excuses = append(excuses, o.Plan.Excuses...)
+			}
+		}
+	}
+	return d.IsJoint() && !slices.ContainsFunc(d.Members, func(m keyspace.Member) bool {
+		isExcused := slices.ContainsFunc(excuses, func(e keyspace.Excuse) bool { return e.Range == d.ID && e.Replica == m.Replica })
+		return m.Joining || m.Leaving && !isExcused
+	})
 }
 
 // mayOverlookRegions reports whether a member of d has yet to hear of the regions, or has only just. The next change may
