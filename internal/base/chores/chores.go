@@ -253,11 +253,13 @@ func (b *Budget) sample(now time.Duration) sample {
 	return sample{now, b.cfg.CPUTime(), b.cfg.Commands()}
 }
 
-// HasCallers reports whether the node had callers when a chore last took a turn.
+// HasCallers reports whether the node has lately had callers. If not, chores may take all of it.
 func (b *Budget) HasCallers() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.cfg.Runtime.Now() < b.callersUntil
+	now := b.cfg.Runtime.Now()
+	b.adjustSpare(now)
+	return now < b.callersUntil
 }
 
 // Backlog returns about how long a piece of that cost would wait for its turn, if those that wait are like it.

@@ -81,6 +81,9 @@ type Signs struct {
 	Cores int
 	liveness.Finding
 	Shedding bool // it has just refused commands for its load
+	// LacksCallers says that chores may fill the node, as an import does. They go as fast as the node can, so the
+	// pressure that they cause says nothing of how many callers it could serve.
+	LacksCallers bool
 	Neighbourhood
 }
 
@@ -134,7 +137,8 @@ func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
 	case g.withdrawal.cause != "":
 		g.reviewWithdrawal(now, s)
 	case s.Impaired != "" && now >= g.staysUntil && s.canSpareOne():
-		g.withdrawal = withdrawal{cause: s.Impaired, began: now, impairedAt: now, sparedAt: now, hadLoad: s.Own > s.mostAtEase/2}
+		hadLoad := s.Own > s.mostAtEase/2 && !s.LacksCallers
+		g.withdrawal = withdrawal{cause: s.Impaired, began: now, impairedAt: now, sparedAt: now, hadLoad: hadLoad}
 	case now < g.pressedUntil:
 		g.bearPressure(now, s)
 	default:
@@ -182,7 +186,7 @@ func (g *Gauge) bearPressure(now time.Duration, s Signs) {
 	if g.level == 1 {
 		patience = firstCutAfter
 	}
-	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || !s.doesBetter() {
+	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.LacksCallers || !s.doesBetter() {
 		g.pressedSince = now
 	} else if lastSign := g.pressedUntil - pressureLasts; lastSign >= g.pressedSince+patience {
 		g.lower(now, step)

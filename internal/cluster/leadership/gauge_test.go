@@ -17,6 +17,7 @@ type group struct {
 	load     float64
 	limits   []float64
 	impaired []bool
+	isImport bool // the load is an import's, and the nodes have no callers
 	gauges   []Gauge
 	outcomes []Outcome
 }
@@ -48,7 +49,7 @@ func (g *group) run(d time.Duration) (changes int) {
 	for end := g.now + d; g.now < end; g.now += period {
 		for i, was := range g.outcomes {
 			s := Signs{Cores: 1, Shedding: g.led(i) > g.limits[i], Neighbourhood: Neighbourhood{Own: Usage(g.led(i) / was.Capacity)}}
-			if g.impaired[i] {
+			if s.LacksCallers = g.isImport; g.impaired[i] {
 				s.Impaired = health.CPU
 			}
 			for other, o := range g.outcomes {
@@ -63,6 +64,20 @@ func (g *group) run(d time.Duration) (changes int) {
 		}
 	}
 	return changes
+}
+
+func TestAnImportLowersNoCapacity(t *testing.T) {
+	g := newGroup(240, 55, 100, 100)
+	g.isImport = true
+	if changes := g.run(time.Minute); changes > 0 {
+		t.Errorf("there were %d changes", changes)
+	}
+	g.limits[0], g.impaired[0] = 100, true
+	g.run(time.Second)
+	g.impaired[0] = false
+	if g.run(2 * evidenceTime); g.outcomes[0] != g.outcomes[1] {
+		t.Errorf("a node that was late only while it led part of the import comes back as %+v", g.outcomes[0])
+	}
 }
 
 func TestAWeakNodeFindsItsShareWithinAMinuteAndIsTriedLessAndLessOften(t *testing.T) {

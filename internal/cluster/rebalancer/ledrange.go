@@ -28,6 +28,7 @@ type ledRange struct {
 
 	seen         time.Duration // the round in which it was last led
 	changed      time.Duration // when it was first led, or its descriptor last changed
+	importUntil  time.Duration // it counts as being imported into until then
 	restUntil    time.Duration // it is not to be moved before
 	scatterUntil time.Duration // it is a new piece of a hot range
 	published    uint64        // an epoch that the directory is known to have
@@ -58,6 +59,9 @@ func (s *Rebalancer) trackLed(replicas []host.Status) (led []*ledRange) {
 		w.seen = now
 		s.splitter.adopt(w)
 		w.meter.read(status.Reads+status.Writes, now)
+		if w.effort.at != 0 && status.Loads != w.effort.last.loads {
+			w.importUntil = now + rateMemory
+		}
 		w.effort.read(status, now)
 		w.Weight[placement.Rate] = w.meter.smooth
 		led = append(led, w)

@@ -123,7 +123,8 @@ func (v *mover) balance(led []*ledRange) {
 	}
 	candidates := v.candidates(led)
 	v.leaders.balance(candidates, len(led))
-	candidates = slices.DeleteFunc(candidates, (*ledRange).busy)
+	// An import would have gone on to other ranges before a copy had arrived.
+	candidates = slices.DeleteFunc(candidates, func(w *ledRange) bool { return w.busy() || v.now() < w.importUntil })
 	for _, w := range candidates[:min(len(candidates), maxFruitless)] {
 		if v.view.Sound(&w.Range) {
 			v.balancer.Preview(&w.Range)

@@ -98,7 +98,7 @@ func assemble(c *Core) (*Member, error) {
 		m.learnRange(d)
 	}
 	m.started = rt.Now()
-	governed := leadership.Self{Shedding: m.Admission.Shedding, Load: m.rebalancer.Load}
+	governed := leadership.Self{Shedding: m.Admission.Shedding, HasCallers: m.Host.Chores().HasCallers, Load: m.rebalancer.Load}
 	m.Liveness.Start(liveness.Self{
 		Report: m.report, Vitals: func() liveness.Vitals { return m.vitals(&cfg, s) }, Syncing: s.Log.Stuck, Syncs: s.Syncs,
 		IsAbroad: m.isAbroad, Ticked: func() { m.Governor.Look(governed) },
