@@ -66,8 +66,8 @@ const (
 	longestPiece = 20 * time.Millisecond
 
 	// A voter must be current within a minute, however far behind it is. So once voters have been catching up for
-	// catchUpPatience, with no pause as long as catchUpPause, their turns come at once.
-	catchUpPatience, catchUpPause = 15 * time.Second, 5 * time.Second
+	// catchUpPatience, with no pause as long as longPause, their turns come at once.
+	catchUpPatience, longPause = 15 * time.Second, 5 * time.Second
 )
 
 // Config is what a Budget needs.
@@ -110,7 +110,7 @@ type sample struct {
 type account struct {
 	paidAt  time.Duration // when the pieces so far will have been paid for, and the next may begin
 	waiting []turn        // bounded by the chores, each of which awaits one at a time
-	// The kind has been under way from began, with no pause of catchUpPause, and will count as such until activeUntil.
+	// The kind has been under way from began, with no pause of longPause, and will count as such until activeUntil.
 	began, activeUntil time.Duration
 
 	running int    // jobs of Run
@@ -180,9 +180,14 @@ func (b *Budget) TakeTurn(k Kind, cost Cost) bool {
 	return isDue
 }
 
+// goesOn reports whether the kind has been under way, with no pause of longPause since.
+func (a *account) goesOn(now time.Duration) bool {
+	return a.activeUntil != 0 && now <= a.activeUntil+longPause
+}
+
 // noteActive notes that a turn is wanted, and forgives what is owed by voters that have been behind for too long.
 func (a *account) noteActive(k Kind, now time.Duration) {
-	if a.activeUntil == 0 || now > a.activeUntil+catchUpPause {
+	if !a.goesOn(now) {
 		a.began = now
 	}
 	a.activeUntil = now + activeLinger
@@ -253,13 +258,19 @@ func (b *Budget) sample(now time.Duration) sample {
 	return sample{now, b.cfg.CPUTime(), b.cfg.Commands()}
 }
 
-// HasCallers reports whether the node has lately had callers. If not, chores may take all of it.
+// HasCallers reports whether the node had callers when a chore last took a turn.
 func (b *Budget) HasCallers() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	return b.cfg.Runtime.Now() < b.callersUntil
+}
+
+// HasWholeNode reports whether a kind has lately been under way, on a node that has no callers.
+func (b *Budget) HasWholeNode(k Kind) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	now := b.cfg.Runtime.Now()
-	b.adjustSpare(now)
-	return now < b.callersUntil
+	return now >= b.callersUntil && b.accounts[k].goesOn(now)
 }
 
 // Backlog returns about how long a piece of that cost would wait for its turn, if those that wait are like it.

@@ -124,6 +124,20 @@ func TestABusyNodeStillSendsAQuarterOfItsBytes(t *testing.T) {
 	}
 }
 
+func TestAKindHasTheWholeNodeOnlyWhileItGoesOnWithoutCallers(t *testing.T) {
+	idle, busy := newNode(t, 0), newNode(t, 0.2)
+	for _, n := range []*node{idle, busy} {
+		n.World.Run(time.Second)
+		n.TakeTurn(Import, Cost{})
+	}
+	if !idle.HasWholeNode(Import) || idle.HasWholeNode(Scan) || busy.HasWholeNode(Import) {
+		t.Error("only the import on the idle node has all of it")
+	}
+	if idle.World.Run(2 * longPause); idle.HasWholeNode(Import) {
+		t.Error("an import that has ended still has its node")
+	}
+}
+
 func TestJobsRunAFewAtATimeAndAllEnd(t *testing.T) {
 	n := newNode(t, 0.9)
 	running, most, ended := 0, 0, 0

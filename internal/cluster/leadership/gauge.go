@@ -81,9 +81,9 @@ type Signs struct {
 	Cores int
 	liveness.Finding
 	Shedding bool // it has just refused commands for its load
-	// LacksCallers says that chores may fill the node, as an import does. They go as fast as the node can, so the
-	// pressure that they cause says nothing of how many callers it could serve.
-	LacksCallers bool
+	// Importing says that an import has the whole node. That goes as fast as the node can, so the pressure that it
+	// causes says nothing of how many callers the node could serve.
+	Importing bool
 	Neighbourhood
 }
 
@@ -137,7 +137,7 @@ func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
 	case g.withdrawal.cause != "":
 		g.reviewWithdrawal(now, s)
 	case s.Impaired != "" && now >= g.staysUntil && s.canSpareOne():
-		hadLoad := s.Own > s.mostAtEase/2 && !s.LacksCallers
+		hadLoad := s.Own > s.mostAtEase/2 && !s.Importing
 		g.withdrawal = withdrawal{cause: s.Impaired, began: now, impairedAt: now, sparedAt: now, hadLoad: hadLoad}
 	case now < g.pressedUntil:
 		g.bearPressure(now, s)
@@ -186,7 +186,7 @@ func (g *Gauge) bearPressure(now time.Duration, s Signs) {
 	if g.level == 1 {
 		patience = firstCutAfter
 	}
-	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.LacksCallers || !s.doesBetter() {
+	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.Importing || !s.doesBetter() {
 		g.pressedSince = now
 	} else if lastSign := g.pressedUntil - pressureLasts; lastSign >= g.pressedSince+patience {
 		g.lower(now, step)

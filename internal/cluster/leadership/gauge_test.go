@@ -49,7 +49,7 @@ func (g *group) run(d time.Duration) (changes int) {
 	for end := g.now + d; g.now < end; g.now += period {
 		for i, was := range g.outcomes {
 			s := Signs{Cores: 1, Shedding: g.led(i) > g.limits[i], Neighbourhood: Neighbourhood{Own: Usage(g.led(i) / was.Capacity)}}
-			if s.LacksCallers = g.isImport; g.impaired[i] {
+			if s.Importing = g.isImport; g.impaired[i] {
 				s.Impaired = health.CPU
 			}
 			for other, o := range g.outcomes {

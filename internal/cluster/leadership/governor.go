@@ -32,9 +32,9 @@ type Config struct {
 
 // Self is the node that a Governor looks after. None of the functions may block.
 type Self struct {
-	Shedding   func() bool   // it has just refused commands for its load
-	HasCallers func() bool   // other than chores
-	Load       func() string // as its heartbeats carry it
+	Shedding  func() bool   // it has just refused commands for its load
+	Importing func() bool   // see Signs
+	Load      func() string // as its heartbeats carry it
 }
 
 // Governor feeds a running node's Gauge, and publishes the outcome. Any goroutine may read that.
@@ -61,7 +61,7 @@ func (g *Governor) Slow() health.Slowness { return g.outcome.Load().Slow }
 func (g *Governor) Look(self Self) {
 	was, signs := g.Outcome(), Signs{Cores: g.cfg.Cores(), Finding: g.cfg.Liveness.Finding(), Shedding: self.Shedding()}
 	if isUntroubled := signs == (Signs{Cores: signs.Cores}) && was.Level == 1 && was.Slow == ""; !isUntroubled {
-		signs.Neighbourhood, signs.LacksCallers = g.survey(self), !self.HasCallers()
+		signs.Neighbourhood, signs.Importing = g.survey(self), self.Importing()
 	}
 	if is := g.gauge.Observe(g.cfg.Runtime.Now(), signs); is != was {
 		g.outcome.Store(&is)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
@@ -98,7 +99,10 @@ func assemble(c *Core) (*Member, error) {
 		m.learnRange(d)
 	}
 	m.started = rt.Now()
-	governed := leadership.Self{Shedding: m.Admission.Shedding, HasCallers: m.Host.Chores().HasCallers, Load: m.rebalancer.Load}
+	governed := leadership.Self{
+		Shedding: m.Admission.Shedding, Load: m.rebalancer.Load,
+		Importing: func() bool { return m.Host.Chores().HasWholeNode(chores.Import) },
+	}
 	m.Liveness.Start(liveness.Self{
 		Report: m.report, Vitals: func() liveness.Vitals { return m.vitals(&cfg, s) }, Syncing: s.Log.Stuck, Syncs: s.Syncs,
 		IsAbroad: m.isAbroad, Ticked: func() { m.Governor.Look(governed) },
