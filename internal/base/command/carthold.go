@@ -16,6 +16,9 @@ const HoldMark = "#hold="
 
 // HoldOf returns the hold with which a cart's name ends, or "" if it has none.
 func HoldOf(cart string) string {
+	if strings.IndexByte(cart, HoldMark[0]) < 0 { // this is asked of every cart, and is much the quicker search
+		return ""
+	}
 	if i := strings.LastIndex(cart, HoldMark); i >= 0 {
 		return cart[i+len(HoldMark):]
 	}

@@ -17,6 +17,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -37,6 +38,7 @@ type traffic struct {
 	perEntry     int
 	saveBytes    int
 	id           func(hold int) string
+	ofCarts      bool // each hold is a cart of one to six lines, which is extended before its commit
 }
 
 // randomID is like the Go client's, which neither sort nor compress.
@@ -56,9 +58,10 @@ func benchKey(r, k int) string { return fmt.Sprintf("larchmont/store/%04d/gtin/%
 // run beside it. The trees grow as it goes on, so compare only runs of the same length, such as -benchtime 3000000x.
 func BenchmarkApply(b *testing.B) {
 	hugepages.AdviseHeap(4 << 30)
-	b.Run("hot-key/random-ids", traffic{1, 1, 256, 256 << 10, randomID}.run)
-	b.Run("hot-key/serial-ids", traffic{1, 1, 256, 256 << 10, serialID}.run)
-	b.Run("many-keys", traffic{500, 1000, 1, 24 << 10, randomID}.run)
+	b.Run("hot-key/random-ids", traffic{1, 1, 256, 256 << 10, randomID, false}.run)
+	b.Run("hot-key/serial-ids", traffic{1, 1, 256, 256 << 10, serialID, false}.run)
+	b.Run("many-keys", traffic{500, 1000, 1, 24 << 10, randomID, false}.run)
+	b.Run("carts", traffic{3, 100_000, 32, 1 << 20, randomID, true}.run)
 }
 
 // request returns the nth request of a range. It stocks the keys, makes its share of the holds, and then reserves and commits in turn.
@@ -68,6 +71,8 @@ func (t traffic) request(r, n int) command.Request {
 	switch {
 	case hold < 0:
 		return command.Request{Key: benchKey(r, n), Commands: []command.Command{{Op: command.StockSet, ID: "stock", N: 1 << 40}}}
+	case t.ofCarts:
+		return t.cartRequest(r, hold, live)
 	case hold < live:
 	case (hold-live)%2 == 0:
 		hold = (hold + live) / 2
@@ -76,6 +81,24 @@ func (t traffic) request(r, n int) command.Request {
 	}
 	c.ID = t.id(hold)
 	return command.Request{Key: benchKey(r, hold*7919%t.keys), Commands: []command.Command{c}}
+}
+
+// cartRequest returns the nth of a range, which keeps so many carts open.
+func (t traffic) cartRequest(r, n, open int) command.Request {
+	cart, c := n, command.Command{Op: command.CartReserve, N: 1, M: time.Hour.Milliseconds()}
+	switch turn := n - open; {
+	case turn < 0:
+	case turn%3 == 0:
+		cart = open + turn/3
+	case turn%3 == 1:
+		cart, c = turn/3+open/2, command.Command{Op: command.CartExtend, M: c.M}
+	default:
+		cart, c = turn/3, command.Command{Op: command.CartCommit, N: 1}
+	}
+	for line := 0; c.Op == command.CartReserve && line <= cart%6; line++ {
+		c.Value += string(command.AppendLines(nil, command.Line{Key: benchKey(r, (cart*6+line)*7919%t.keys), Quantity: 1}))
+	}
+	return command.Request{Key: fmt.Sprintf("larchmont/store/%04d/cart/%s", r, t.id(cart)), Commands: []command.Command{c}}
 }
 
 // entry returns the nth of all, which go to the ranges in turn.
@@ -101,6 +124,7 @@ func (t traffic) run(b *testing.B) {
 	machines := make([]*Machine, t.ranges)
 	for r := range machines {
 		meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange+keyspace.RangeID(r), nil), Applied: statedb.InitialApplied}
+		meta.Format = formats.Latest
 		must(b, store.Stage(meta).Install())
 		machines[r], err = Open(env, meta)
 		must(b, err)
