@@ -656,3 +656,4 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A new range refused a command of its own format](new-range-passes-for-an-old-format.md)
 - [The last release dropped a message that had a new read in it](later-read-is-malformed-to-the-last-release.md)
 - [A recovery from a former member could forget a sale that no split had listed](former-member-forgets-embedded-sale.md)
+- [In a long run, carts expired late every 30 s](surveys-outlast-their-lead.md)

@@ -13,10 +13,10 @@ import (
 // Most carts end long before their deadlines, so the driver keeps an appointment only for what is due soon.
 // Of all the others it knows only the earliest time in each range, and surveys the range shortly before that.
 const (
-	// lookahead is what counts as soon. A range whose carts keep expiring is surveyed about this often.
+	// lookahead is what counts as soon. A range whose carts keep expiring is surveyed a little more often.
 	lookahead = carts.Lookahead
-	// surveyLead is how long a survey has before the first appointment that it is to find.
-	surveyLead = time.Second
+	// leastLead is how long a survey has at least, before the first appointment that it is to find.
+	leastLead = time.Second
 	// surveyGap is the least time until a range's next survey.
 	surveyGap = 250 * time.Millisecond
 	// appointmentBytes is about what an appointment takes in memory, besides its key.
@@ -83,7 +83,7 @@ func (d *Driver) reschedule(led *ledRange, wanted carts.Appointment) {
 	led.docket.withdraw(wanted.Subject)
 	// What is not yet due may take only half of the room, or it could keep out what is overdue.
 	room := d.cfg.MaxBytes
-	if wanted.Due > d.now+surveyLead {
+	if wanted.Due > d.now+leastLead {
 		room /= 2
 	}
 	switch {
@@ -128,9 +128,11 @@ func (d *Driver) cancelAll(led *ledRange) {
 	}
 }
 
-// surveyBefore makes sure of a survey in time for something that falls due.
+// surveyBefore makes sure of a survey in time for something that falls due. Surveys read every open cart, and a node's take
+// turns, so one may need seconds. It gets a quarter of the time that is left, which keeps them apart when ttls are short.
 func (d *Driver) surveyBefore(led *ledRange, due time.Duration) {
-	at, survey := max(due-surveyLead, d.now+surveyGap), &led.survey
+	lead := max(min(due-d.now, lookahead)/4, leastLead)
+	at, survey := max(due-lead, d.now+surveyGap), &led.survey
 	if survey.place == unscheduled || at < survey.Due {
 		d.agenda.remove(survey)
 		survey.Due = at

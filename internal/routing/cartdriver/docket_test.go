@@ -17,6 +17,8 @@ type listedKeys struct {
 	driver           *Driver
 	waiting          []carts.Appointment
 	surveys, settles int
+	surveyTime       time.Duration
+	latest           time.Duration // how long after it was due any key was settled
 }
 
 func (r *listedKeys) Locate(*command.Request) *keyspace.Descriptor { return nil }
@@ -34,13 +36,22 @@ func (r *listedKeys) Submit(calls []*command.Call) {
 func (r *listedKeys) settle(key string) {
 	var update carts.Update
 	update.Subject = carts.Subject{Key: key, Row: true}
-	r.waiting = slices.DeleteFunc(r.waiting, func(a carts.Appointment) bool { return a.Key == key })
+	r.waiting = slices.DeleteFunc(r.waiting, func(a carts.Appointment) bool {
+		if a.Key == key {
+			r.latest = max(r.latest, r.driver.cfg.Runtime.Now()-a.Due)
+		}
+		return a.Key == key
+	})
 	r.driver.Update(1, []carts.Update{update}, carts.Tally{})
 }
 
-func (r *listedKeys) survey(_ carts.Scope, done func(carts.Survey)) {
+func (r *listedKeys) survey(scope carts.Scope, done func(carts.Survey)) {
 	r.surveys++
-	done(carts.Survey{Soon: slices.Clone(r.waiting)})
+	found := carts.Survey{Soon: slices.Clone(r.waiting)}
+	if i := slices.IndexFunc(r.waiting, func(a carts.Appointment) bool { return a.Due >= scope.Before }); i >= 0 {
+		found.Soon, found.Later = found.Soon[:i], r.waiting[i].Due
+	}
+	r.driver.cfg.Runtime.After(r.surveyTime, func() { done(found) })
 }
 
 func near() time.Duration { return 0 }
@@ -67,5 +78,21 @@ func TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed(t *testing.T) {
 	if len(r.waiting) != 0 || r.settles != crowd-withdrawn || r.surveys > 2*crowd/fitting+1 || r.driver.docketBytes != 0 {
 		t.Errorf("after %d commands and %d surveys, %d keys wait, and the docket has %d bytes",
 			r.settles, r.surveys, len(r.waiting), r.driver.docketBytes)
+	}
+}
+
+// A node with millions of open carts takes seconds to survey all its ranges.
+func TestSlowSurveysMakeNoExpiryLate(t *testing.T) {
+	const length, gap = 10 * time.Minute, 500 * time.Millisecond
+	w := world.New(1, nil)
+	rt, r := w.Spawn(0), &listedKeys{surveyTime: 10 * time.Second}
+	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: 1 << 20, RoundTrip: near})
+	for due := 15 * time.Minute; due < 15*time.Minute+length; due += gap {
+		r.waiting = append(r.waiting, carts.Appointment{Subject: carts.Subject{Key: due.String(), Row: true}, Due: rt.Now() + due})
+	}
+	r.driver.Lead(1, r.survey)
+	w.Run(30 * time.Minute)
+	if len(r.waiting) != 0 || r.latest > 100*time.Millisecond || r.surveys > int(length/(30*time.Second)) {
+		t.Errorf("after %d surveys %d keys wait, and one was settled %v late", r.surveys, len(r.waiting), r.latest)
 	}
 }

@@ -167,19 +167,26 @@ func (s *Surveyor) take(name, value []byte) error {
 		return nil
 	}
 	_, encoded := statedb.SplitTimestamp(value)
-	err := s.record.Next(key, wire.View(encoded))
-	if s.record.Expiry() != 0 && !s.record.Adjustment {
+	var err error
+	if from := s.scope.UnsettledFrom; from == "" || key < from {
+		err = s.record.Skim(wire.View(encoded))
+	} else if err = s.record.Next(key, wire.View(encoded)); s.hasWork(key) {
+		s.noteUnsettled(key)
+	}
+	expiry := s.record.Expiry()
+	if expiry != 0 && !s.record.Adjustment {
 		s.found.Base.OpenCarts++
 	}
-	switch from := s.scope.UnsettledFrom; {
-	case !s.hasWork(key) || from == "" || key < from:
-	case len(s.found.Unsettled) < s.scope.Limit:
-		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(key))
-	case s.found.NextUnsettled == "":
-		s.found.NextUnsettled = strings.Clone(key)
-	}
-	s.consider(carts.Subject{Key: key}, s.record.Expiry())
+	s.consider(carts.Subject{Key: key}, expiry)
 	return err
+}
+
+func (s *Surveyor) noteUnsettled(name string) {
+	if len(s.found.Unsettled) < s.scope.Limit {
+		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(name))
+	} else if s.found.NextUnsettled == "" {
+		s.found.NextUnsettled = strings.Clone(name)
+	}
 }
 
 // hasWork reports whether the record that was decoded last owes a write, or will once it is loaded.

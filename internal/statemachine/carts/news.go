@@ -10,7 +10,7 @@ import (
 // This file is what a range's leader tells its node's driver. None of it is replicated, and its times are local.
 
 // Lookahead is how soon something must be due for the driver to keep an appointment for it.
-const Lookahead = 30 * time.Second
+const Lookahead = time.Minute
 
 // Subject is something that may need a write although no caller sends one.
 type Subject struct {

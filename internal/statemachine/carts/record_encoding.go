@@ -313,11 +313,29 @@ func (r *Record) Decode(name, data string) error {
 
 // decode appends to keys those that do not lie whole in data.
 func (r *Record) decode(keys []byte, name, data string) ([]byte, error) {
-	*r = Record{Items: r.Items[:0]}
-	if data == "" {
-		return keys, nil
+	in := r.readFields(data)
+	if r.WasPacked {
+		keys = r.readPackedItems(&in, name, keys)
 	}
+	if in.Err() != nil {
+		return keys, in.Err()
+	}
+	return keys, r.Check()
+}
+
+// Skim is Decode for one who needs no Items, which are most of the work.
+func (r *Record) Skim(data string) error {
+	in := r.readFields(data)
+	return in.Err()
+}
+
+// readFields reads all of a record but the items of the packed form, which it returns.
+func (r *Record) readFields(data string) wire.Reader {
+	*r = Record{Items: r.Items[:0]}
 	in := wire.ReadString(data)
+	if data == "" {
+		return in
+	}
 	head, flags := in.Byte(), in.Byte()
 	r.State, r.Embedded, r.Adopting = command.CartState(head&stateBits), head&isEmbedded != 0, head&isAdopting != 0
 	r.Adjustment, r.HasReceipts, r.Erasing = flags&isAdjustment != 0, flags&hasReceipts != 0, flags&isErasing != 0
@@ -343,12 +361,8 @@ func (r *Record) decode(keys []byte, name, data string) ([]byte, error) {
 		r.readPlain(&in)
 	} else {
 		r.readPackedFields(&in)
-		keys = r.readPackedItems(&in, name, keys)
 	}
-	if in.Err() != nil {
-		return keys, in.Err()
-	}
-	return keys, r.Check()
+	return in
 }
 
 // IsEmbedded reports whether an encoded record is Embedded.
