@@ -26,7 +26,7 @@ const (
 const (
 	stateBits, isEmbedded, isAdopting, isPacked = 0x07, 0x08, 0x10, 0x20
 
-	isOwed, isHeard, hasHeld, hasWant, hasSell, hasDigits, isUpTo = 1, 2, 4, 8, 16, 32, 64
+	isOwed, isHeard, hasHeld, hasWant, hasSell, hasDigits, isUpTo, hasSibling = 1, 2, 4, 8, 16, 32, 64, 128
 )
 
 // The flags with which the packed form says which parts it has. Most records have few of them.
@@ -227,20 +227,24 @@ func (r *Record) readPackedFields(in *wire.Reader) {
 
 // appendPackedItems gives of each key only what follows the prefix that it shares with the key before, or for the first
 // with the cart's name. It gives a product's number at the end of a key in binary, and no quantity that is zero.
+//
+// A key's sibling is the next key, if that differs only by a higher number. Its item begins with its flags, and has only
+// the difference of the numbers.
 func (r *Record) appendPackedItems(b []byte, name string) []byte {
-	previous := name
+	previous, flagsAt := name, 0
+	var last numberedKey
 	for i := range r.Items {
-		it, shared := &r.Items[i], 0
-		for shared < min(len(previous), len(it.Key)) && previous[shared] == it.Key[shared] {
-			shared++
+		it := &r.Items[i]
+		key := cutNumber(it.Key)
+		flags := flagIf(it.Owed, isOwed) | flagIf(it.Heard, isHeard) | flagIf(it.UpTo, isUpTo) |
+			flagIf(it.Held != 0, hasHeld) | flagIf(it.Want != 0, hasWant) | flagIf(it.Sell != 0, hasSell)
+		if key.number > last.number && key.digits == last.digits && key.text == last.text {
+			b[flagsAt] |= hasSibling
+			b, flagsAt = wire.Uint(append(b, flags), key.number-last.number), len(b)
+		} else {
+			b, flagsAt = appendKey(b, it.Key, previous, flags)
 		}
-		text, digits, number := cutNumber(it.Key[shared:])
-		b, previous = wire.Bytes(wire.Len(b, shared), text), it.Key
-		b = append(b, flagIf(it.Owed, isOwed)|flagIf(it.Heard, isHeard)|flagIf(digits != 0, hasDigits)|flagIf(it.UpTo, isUpTo)|
-			flagIf(it.Held != 0, hasHeld)|flagIf(it.Want != 0, hasWant)|flagIf(it.Sell != 0, hasSell))
-		if digits != 0 {
-			b = wire.Uint(append(b, byte(digits)), number)
-		}
+		previous, last = it.Key, key
 		for _, quantity := range [...]int64{it.Held, it.Want, it.Sell} {
 			if quantity != 0 {
 				b = wire.Int(b, quantity)
@@ -253,16 +257,38 @@ func (r *Record) appendPackedItems(b []byte, name string) []byte {
 	return b
 }
 
+// appendKey begins the item of a key that is no sibling.
+func appendKey(b []byte, key, previous string, flags byte) (_ []byte, flagsAt int) {
+	shared := 0
+	for shared < min(len(previous), len(key)) && previous[shared] == key[shared] {
+		shared++
+	}
+	rest := cutNumber(key[shared:])
+	b = wire.Bytes(wire.Len(b, shared), rest.text)
+	if rest.digits == 0 {
+		return append(b, flags), len(b)
+	}
+	return wire.Uint(append(b, flags|hasDigits, byte(rest.digits)), rest.number), len(b)
+}
+
+// numberedKey is some text, and then a decimal number of so many digits, which may be none.
+type numberedKey struct {
+	text   string
+	digits int
+	number uint64
+}
+
 // cutNumber takes the decimal digits off the end of a string, if they are enough to be shorter in binary.
-func cutNumber(s string) (text string, digits int, number uint64) {
+func cutNumber(s string) numberedKey {
 	const fewest, most = 4, 19
+	digits, number := 0, uint64(0)
 	for scale := uint64(1); digits < min(len(s), most) && s[len(s)-1-digits]-'0' < 10; digits, scale = digits+1, 10*scale {
 		number += scale * uint64(s[len(s)-1-digits]-'0')
 	}
 	if digits < fewest {
-		return s, 0, 0
+		return numberedKey{text: s}
 	}
-	return s[:len(s)-digits], digits, number
+	return numberedKey{s[:len(s)-digits], digits, number}
 }
 
 // appendNumber undoes cutNumber.
@@ -276,14 +302,18 @@ func appendNumber(text []byte, digits int, number uint64) []byte {
 }
 
 func (r *Record) readPackedItems(in *wire.Reader, name string, keys []byte) []byte {
-	for previous := name; in.More(); {
-		shared, text, flags := in.Uint(), in.Text(), in.Byte()
+	var flags byte
+	for previous := name; in.More() || flags&hasSibling != 0 && in.Err() == nil; {
 		start := len(keys)
-		if keys = append(append(keys, previous[:min(shared, uint64(len(previous)))]...), text...); flags&hasDigits != 0 {
-			keys = appendNumber(keys, int(in.Byte()), in.Uint())
+		if flags&hasSibling != 0 {
+			last := cutNumber(previous)
+			flags = in.Byte()
+			keys = appendNumber(append(keys, last.text...), last.digits, last.number+in.Uint())
+		} else {
+			keys, flags = readKey(in, keys, previous)
 		}
 		it := Item{Key: wire.View(keys[start:]), Owed: flags&isOwed != 0, Heard: flags&isHeard != 0}
-		if shared > uint64(len(previous)) || len(it.Key) > command.MaxKeyBytes {
+		if len(it.Key) > command.MaxKeyBytes {
 			in.Fail()
 		}
 		if flags&hasHeld != 0 {
@@ -301,6 +331,19 @@ func (r *Record) readPackedItems(in *wire.Reader, name string, keys []byte) []by
 		r.Items, previous = append(r.Items, it), it.Key
 	}
 	return keys
+}
+
+// readKey undoes appendKey, and appends the key to some others.
+func readKey(in *wire.Reader, keys []byte, previous string) (_ []byte, flags byte) {
+	shared, text, flags := in.Uint(), in.Text(), in.Byte()
+	if shared > uint64(len(previous)) {
+		in.Fail()
+		return keys, 0
+	}
+	if keys = append(append(keys, previous[:shared]...), text...); flags&hasDigits != 0 {
+		keys = appendNumber(keys, int(in.Byte()), in.Uint())
+	}
+	return keys, flags
 }
 
 // Decode reads the record of a name into r, and reuses the capacity of its Items. Its strings may lie in data, which is

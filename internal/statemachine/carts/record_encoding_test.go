@@ -22,6 +22,10 @@ func openCart(keys ...string) carts.Record {
 
 func FuzzPackedKeysComeBackAsTheyWere(f *testing.F) {
 	f.Add("s7/cart/1", "s7/gtin/00000000000000", "s7/gtin/04012345678901")
+	f.Add("s7/cart/1", "s7/0999", "s7/1000")
+	f.Add("s7/cart/1", "s7/0999", "s7/10000")
+	f.Add("s7/cart/1", "s7/0999", "s8/1000")
+	f.Add("1", "1"+strings.Repeat("0", 19), "1"+strings.Repeat("9", 19))
 	f.Add("12", "123", strings.Repeat("9", 45))
 	f.Add("a\x00", "a", "a/0123:/\xff4567")
 	f.Fuzz(func(t *testing.T, name, a, b string) {
@@ -36,11 +40,11 @@ func FuzzPackedKeysComeBackAsTheyWere(f *testing.F) {
 	})
 }
 
-func TestAShopsCartIsPackedIntoUnder80Bytes(t *testing.T) {
+func TestAShopsCartIsPackedIntoUnder72Bytes(t *testing.T) {
 	const store = "larchmont/store/0412/"
 	r := openCart(store+"gtin/04012345678901", store+"gtin/05098765432109", store+"gtin/07311111111116", store+"gtin/08700000000003")
 	name := store + "cart/9f3c2a7be4d1"
-	if plain, packed := len(r.Append(nil, name, formats.V10)), len(r.Append(nil, name, formats.V11)); packed >= 80 {
+	if plain, packed := len(r.Append(nil, name, formats.V10)), len(r.Append(nil, name, formats.V11)); packed >= 72 {
 		t.Errorf("it takes %d bytes, and %d in format 10", packed, plain)
 	}
 }
