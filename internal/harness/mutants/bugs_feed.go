@@ -59,7 +59,7 @@ var _ = register([]bug{
 		{feedHistory, "m.meta.Trimmed = m.meta.Logical\n", "\n"},
 	}},
 	{name: "history-packs-names-before-format-11", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/change.go", "end > 0 && c.Format >= formats.V11", "end > 0"},
+		{"storage/statedb/change.go", "	var lastHeadAt int", "	c.Format = formats.V11\n	var lastHeadAt int"},
 	}},
 	{name: "history-fills-disk", unit: "harness/sim", edits: []edit{
 		{feedBudget, "b.room.Store(int64(room))", "b.room.Store(0 * int64(room))"},

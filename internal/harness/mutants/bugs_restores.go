@@ -10,7 +10,7 @@ var _ = register([]bug{
 			"if c.Kind == command.NoEvent { r.SkipRecord() }"),
 	}},
 	{name: "restore-lacks-carts", edits: []edit{
-		{"storage/statedb/change.go", "(r.touched[:i], t)", "(r.touched[:i], t) || t.tree == Carts"},
+		{"storage/statedb/change.go", "Contains(recorded, t)", "Contains(recorded, t) || t.tree == Carts"},
 	}},
 	{name: "restore-ignores-deletions", edits: []edit{
 		before(rollForward, "		if r.overlay.Put(", "if len(value) == 0 { return }"),

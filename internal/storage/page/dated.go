@@ -48,18 +48,21 @@ type past struct {
 	packedLength int // of the last label that was packed
 	latest       int // the template that was used last. One that takes a new shape begins as a copy of it.
 	lengths      [templates]uint8
-	bodies       [templates][maxBodyBytes]byte
+	bodies       [templates][maxBodyBytes + groupBytes]byte // a group may begin anywhere in a body
 	// value begins with the last label, after its length. A Cursor puts the body behind that.
 	value [1 + maxLabelBytes + maxBodyBytes]byte
 
+	// prefaced is the value of the last pair that had a preface, and spare is memory for the next.
+	prefaced, spare []byte
+
 	// Only a Builder uses these.
-	shapes   [templates]uint16
+	shapes   [templates]uint32
 	reshaped int // counts the new shapes, which take the templates in turn
 }
 
 func (p *past) forget() {
 	if p != nil && p.used {
-		*p = past{}
+		*p = past{prefaced: p.prefaced[:0], spare: p.spare}
 	}
 }
 
@@ -87,17 +90,34 @@ func (b *Builder) appendDated(
 		return data, false
 	}
 	bodyAt := 1 + int(value[0])
-	if bodyBytes := len(value) - bodyAt; value[0] > maxLabelBytes || bodyBytes < 1 || bodyBytes > maxBodyBytes {
+	if value[0] > maxLabelBytes || bodyAt >= len(value) {
+		return data, false
+	}
+	label, body := value[1:bodyAt], value[bodyAt:]
+	isNew := body[0]&NewForms != 0 && len(body) > 1
+	if len(body) > maxBodyBytes && (!isNew || len(body) > maxPrefacedBytes) {
 		return data, false
 	}
 	b.past = b.past.use()
-	p, start := b.past, len(data)
-	data, keep = append(data, 0, 0), min(keep, stemEnd)
+	p, keep := b.past, min(keep, stemEnd)
 
 	digits, n := packDigits(key[keep:stemEnd])
-	if sameLength && keep+n == stemEnd && n != anyStem {
+	hasDigits, preface := sameLength && keep+n == stemEnd && n != anyStem, byte(0)
+	if isNew && (len(label) == 0 || len(body) > maxBodyBytes) {
+		var stem []byte
+		if sameLength && !hasDigits {
+			stem = key[keep:stemEnd]
+		}
+		data, body, preface = p.appendPreface(data, stem, body, sameLength && keep == stemEnd)
+	}
+	start := len(data)
+	switch data = append(data, 0, 0); {
+	case hasDigits:
 		data = appendWord(data, digits, (n+1)/2)
-	} else {
+	case preface&packsStem != 0:
+		data, _ = appendPackedID(wire.Len(data, keep), key[keep:stemEnd])
+		n = anyStem
+	default:
 		data, n = wire.Bytes(wire.Len(data, keep), key[keep:stemEnd]), anyStem
 	}
 
@@ -105,20 +125,25 @@ func (b *Builder) appendDated(
 	changed := (bits.Len64(time^p.time) + 7) / 8
 	data, p.time = appendWord(data, time, changed), time
 
-	data, labelForm := p.appendLabel(data, value[1:bodyAt], id)
-	head, body := dated|labelForm|byte(changed), value[bodyAt:]
+	data, labelForm := p.appendLabel(data, label, id)
+	head := dated | labelForm | byte(changed)
 
-	shape := uint16(len(body))<<8 | uint16(body[0])
-	template := slices.Index(p.shapes[:], shape)
+	shape := uint32(len(body))<<8 | uint32(body[0])
+	if isNew {
+		shape |= uint32(body[1]) << 16
+	}
+	template, from := slices.Index(p.shapes[:], shape), 0
 	if template < 0 {
 		template, p.reshaped = p.reshaped%templates, p.reshaped+1
 		p.shapes[template] = shape
 		p.reshape(template, uint8(len(body)))
 		data, head = append(data, byte(len(body))), head|newShape
+	} else if isNew {
+		head, from = shorten(head, body, p.bodies[template][:])
 	}
 	p.latest = template
 	data[start], data[start+1] = head, byte(n<<4|template)
-	for at := 0; at < len(body); at += groupBytes {
+	for at := from; at < len(body); at += groupBytes {
 		data = appendDifferences(data, (*[groupBytes]byte)(p.bodies[template][at:]), body[at:min(at+groupBytes, len(body))])
 	}
 	return data, true
@@ -176,25 +201,34 @@ func readDifferences(in []byte, template *[groupBytes]byte, size int) (rest []by
 	return in[at:], true
 }
 
-func (c *Cursor) nextDated(pair []byte) bool {
+// nextDated reads a dated pair, given the first byte of its preface or zero.
+func (c *Cursor) nextDated(pair []byte, preface byte) bool {
 	if len(pair) < 2 {
 		return c.fail()
 	}
 	c.past = c.past.use()
 	head, digits, template := pair[0], int(pair[1]>>4), int(pair[1]%templates)
-	in, ok := c.readDatedKey(pair[2:], digits, int(head%timeBytes))
+	from := 0
+	if head < dated {
+		head, from = lengthen(head, int(c.past.lengths[template]))
+	}
+	in, ok := c.readDatedKey(pair[2:], digits, int(head%timeBytes), preface)
 	if ok {
 		in, ok = c.readLabel(in, head&labelForms)
 	}
 	if ok {
-		in, ok = c.readBody(in, template, head&newShape != 0)
+		in, ok = c.readBody(in, template, from, head&newShape != 0)
 	}
 	c.at += len(pair) - len(in)
 	return ok || c.fail()
 }
 
-func (c *Cursor) readDatedKey(in []byte, digits, changed int) (rest []byte, ok bool) {
-	if digits == anyStem {
+func (c *Cursor) readDatedKey(in []byte, digits, changed int, preface byte) (rest []byte, ok bool) {
+	if preface&packsStem != 0 {
+		if in, ok = c.readPackedStem(in); !ok {
+			return nil, false
+		}
+	} else if digits == anyStem {
 		r := wire.Read(in)
 		keep, stem := r.Uint(), r.Bytes()
 		if r.Err() != nil || keep > uint64(len(c.Key)) {
@@ -243,7 +277,8 @@ func (c *Cursor) readLabel(in []byte, form byte) (rest []byte, ok bool) {
 	return in[size:], true
 }
 
-func (c *Cursor) readBody(in []byte, template int, reshaped bool) (rest []byte, ok bool) {
+// readBody is for one that has its template's bytes up to a place.
+func (c *Cursor) readBody(in []byte, template, from int, reshaped bool) (rest []byte, ok bool) {
 	p := c.past
 	if reshaped {
 		if len(in) == 0 || in[0] > maxBodyBytes {
@@ -254,7 +289,7 @@ func (c *Cursor) readBody(in []byte, template int, reshaped bool) (rest []byte, 
 	}
 	p.latest = template
 	body, size := &p.bodies[template], int(p.lengths[template])
-	for at := 0; at < size; at += groupBytes {
+	for at := from; at < size; at += groupBytes {
 		if in, ok = readDifferences(in, (*[groupBytes]byte)(body[at:]), min(size-at, groupBytes)); !ok {
 			return nil, false
 		}

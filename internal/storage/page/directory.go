@@ -100,7 +100,7 @@ func (x *Indexer) outline(data []byte) []outline {
 			at += int(briefSizes[head])
 			continue
 		}
-		if head >= dated {
+		if isDated(head) {
 			return nil
 		}
 		if isNamed(head) { // no brief pair follows one

@@ -47,7 +47,7 @@ func (b *Block) Find(key, scratch []byte) (value []byte, found bool) {
 			if data, matched, value, found = findNamed(data, key, matched); found {
 				return value, true
 			}
-		case head >= dated:
+		case isDated(head):
 			return findByReading(b.Pairs, key)
 		default:
 			var keep int

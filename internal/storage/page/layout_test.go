@@ -29,9 +29,10 @@ func nearlyFitting(random *rand.Rand, layout Layout) map[string][]byte {
 	}
 	pairs, prefix := map[string][]byte{}, strings.Repeat("k", oneOf(0, 3, 30, 245))
 	stemBytes, stem, label := oneOf(0, 1, 7, 8, 9, 14, 15, 16, 17), []byte(nil), []byte(nil)
+	var body []byte
 	for range random.IntN(200) {
 		if random.IntN(3) > 0 {
-			stem, label = anyText(stemBytes+oneOf(0, 0, 0, 0, 1)), anyText(oneOf(0, 1, 8, 22, 22, 22, 36, 63, 64, 127, 128))
+			stem, label = anyText(stemBytes+oneOf(0, 0, 0, 0, 1)), anyText(oneOf(0, 0, 0, 1, 8, 22, 22, 22, 36, 63, 64, 127, 128))
 		}
 		key, value := append([]byte(prefix), stem...), anyText(oneOf(0, 1, 2, 4, 4, 9, 10, 63, 64, 65, 128, 129))
 		switch {
@@ -40,11 +41,30 @@ func nearlyFitting(random *rand.Rand, layout Layout) map[string][]byte {
 			key = append(append(key, 0, byte(random.IntN(maxKind+2))), label...)
 		case layout == Changes:
 			key = binary.BigEndian.AppendUint64(key, random.Uint64()>>oneOf(7, 8, 30, 30, 30, 60))
+			if random.IntN(2) == 0 {
+				body = resembling(random, body)
+				value = body
+			}
 			value = slices.Concat([]byte{byte(len(label))}, label, value)
 		}
 		pairs[string(key)] = value
 	}
 	return pairs
+}
+
+// resembling returns a body for the new forms, which mostly has the length, the beginning or the end of another.
+func resembling(random *rand.Rand, other []byte) []byte {
+	sizes := []int{1, 2, 3, 9, 24, 25, 40, 64, 65, 128, 129, 300, maxPrefacedBytes, maxPrefacedBytes + 1}
+	body := slices.Clone(other)
+	if len(body) == 0 || random.IntN(4) == 0 {
+		body = text(random, "ab", sizes[random.IntN(1+random.IntN(len(sizes)))])
+		copy(body[max(len(body)-len(other), 0):], other[max(len(other)-len(body), 0):])
+	}
+	for range random.IntN(4) {
+		body[len(body)-1-random.IntN(min(len(body), 1+random.IntN(200)))] = byte(random.Uint32())
+	}
+	body[0] |= NewForms
+	return body
 }
 
 func build(b *Builder, pairs map[string][]byte) (data []byte) {
@@ -128,5 +148,30 @@ func TestARandomIDTakesLittleMoreThanItsEntropy(t *testing.T) {
 	}
 	if size := len(build(&Builder{Layout: Changes}, changes)); size > count*(idBytes+20) {
 		t.Errorf("a change takes %d bytes", size/count)
+	}
+}
+
+func TestOnlyABodyThatAsksForItHasTheNewForms(t *testing.T) {
+	forms := map[byte]bool{}
+	for seed := range uint64(600) {
+		pairs, b, asks := nearlyFitting(rand.New(rand.NewPCG(seed, 4)), Changes), Builder{Layout: Changes}, seed%2 == 0
+		for _, key := range slices.Sorted(maps.Keys(pairs)) {
+			value := slices.Clone(pairs[key])
+			if !asks && len(value) > 0 && int(value[0])+1 < len(value) {
+				value[int(value[0])+1] &^= NewForms
+			}
+			if head := b.Append(nil, []byte(key), value)[0]; head != 0 && head < named {
+				forms[head] = true
+				if !asks {
+					t.Fatalf("seed %d: %q = %q begins with %#x", seed, key, value, head)
+				}
+			}
+		}
+	}
+	// A stem that is packed is new, and an echo is of the same stem. No pair has both.
+	for _, head := range []byte{packsStem, hasTail, hasEcho, packsStem | hasTail, hasTail | hasEcho, 0x0b, 0x13, 0x1b, 0x0f} {
+		if !forms[head] {
+			t.Errorf("no pair began with %#x, so the other tests do not try that form", head)
+		}
 	}
 }

@@ -10,6 +10,7 @@
 //	             all of the value but its first and last
 //	001 …        named: the key ends with a kind and an id; see named.go
 //	01 …         dated: the key ends with a time, and the value resembles an earlier one; see dated.go
+//	000 …        any other: dated, in one of the forms that format 11 has added; see terse.go
 //
 // Any pair can be written in full, so a page holds whatever it is given. A Layout only says which short form to try.
 package page
@@ -239,9 +240,13 @@ func (c *Cursor) nextLong(pair []byte) bool {
 	c.briefBytes, c.ends, c.id.length = 0, ends{}, 0
 	switch head := pair[0]; {
 	case head >= dated:
-		return c.nextDated(pair)
+		return c.nextDated(pair, 0)
 	case head >= named:
 		return c.nextNamed(pair)
+	case head >= terse:
+		return c.nextDated(pair, 0)
+	case head != 0:
+		return c.nextPrefaced(pair)
 	}
 	shared, tail, value, rest, ok := readInFull(pair)
 	if !ok || uint(shared) > uint(len(c.Key)) {

@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,6 +35,9 @@ type Change struct {
 
 	label string // see below
 	puts  string // encoded
+	// In format 11's form, puts has so many pairs before its last, whose first byte is lastHead. Otherwise it is negative.
+	pairsBeforeLast int64
+	lastHead        byte
 }
 
 // A Change is encoded as a label, its fields and then its pairs. The label is the ID of an event, and otherwise the id
@@ -54,13 +58,25 @@ const (
 	datedApart   = 0xc0 // the timestamp's distance from the change's Clock follows
 )
 
-// These bits lie in the byte of a Change's Kind. Only format 11 and later set them.
+// Format 11 has a form of its own, in which whatever varies from change to change comes last. A page then need say
+// nothing of the bytes before that, since its last change of the same shape had them too.
+//
+//	label    only its last segment, which packs as an id does
+//	kind     with the bits below
+//	pairs    the first byte of the last pair, and the number of the others
+//	folder   the label up to its last slash: the length of the prefix that it shares with the key, and then its rest
+//	times    the two distances without their lowest fineBits, which may differ from entry to entry; then one byte of those
+//	deltas   see deltaForms
+//	pairs    the last is one that has a value, if any has. It lacks its first byte, and its value's length.
 const (
-	createsBit = 0x80 // stands for Creates
-	// folderBit says that the label comes in two parts. Only its last segment comes first, and packs as an id does. Its
-	// folder, which is all up to the last slash, follows the kind. There it costs almost nothing, since most changes of a
-	// page have the same. A folder is given as the length of the prefix that it shares with the key, and then its rest.
-	folderBit = 0x40
+	kindBits = 0x0f
+	// deltaForms say which of an event's deltas have the one number that follows. The others are zero. With neither bit,
+	// all three follow.
+	deltaForms, deltaIsOnHand, deltaIsHeld = 0x30, 0x10, 0x20
+	format11Bit                            = page.NewForms
+	createsBit                             = 0x80 // stands for Creates
+
+	fineBits, fineMask = 4, 1<<4 - 1
 )
 
 // touch is the place of a pair that has been put since the last Record.
@@ -85,51 +101,115 @@ func (r *Range) Record(c *Change) {
 	if c.Kind == command.NoEvent {
 		label = r.touchedID(prefixBytes)
 	}
-	b = c.appendFields(b, label)
-	pairsAt := len(b)
-	for i, t := range r.touched {
-		if slices.Contains(r.touched[:i], t) {
-			continue
-		}
-		m := &r.trees[t.tree].memtable
-		name, value := m.key(m.pairs[t.pair]), m.value(m.pairs[t.pair])
-		if invariants.Enabled {
-			c.assertOwns(t.tree, name)
-		}
-		if t.tree == Rows {
-			b = wire.Bytes(append(b, 0), value)
-		} else if name[prefixBytes] != tokenName {
-			b = c.appendNamed(b, label, t.tree, name[prefixBytes:], value)
-		}
+	recorded := r.recordedTouches(c, prefixBytes)
+	if r.SkipRecord(); len(recorded) == 0 {
+		return
 	}
-	if r.SkipRecord(); len(b) > pairsAt {
-		history.extend(b, valueAt)
-		r.lastChange = c.Time
+	var lastHeadAt int
+	if c.Format >= formats.V11 {
+		b, lastHeadAt = c.appendFormat11Fields(b, label, len(recorded))
+	} else {
+		b = c.appendFields(b, label)
 	}
+	for i, t := range recorded {
+		headAt, isSized := lastHeadAt, i < len(recorded)-1 || c.Format < formats.V11
+		if isSized {
+			headAt, b = len(b), append(b, 0)
+		}
+		name, value := r.pairOf(t)
+		if t.tree != Rows {
+			b, value = c.appendNamed(b, headAt, label, t.tree, name[prefixBytes:], value)
+		}
+		if isDeletedName := t.tree != Rows && b[headAt]&datingBits == deletedPair; isSized && !isDeletedName {
+			b = wire.Len(b, len(value))
+		}
+		b = append(b, value...)
+	}
+	history.extend(b, valueAt)
+	r.lastChange = c.Time
 	if bytes := len(b) - valueAt; bytes >= largeChangeBytes {
 		r.store.largeChangeBytes.Add(int64(bytes))
 	}
 }
 
-// appendFields encodes all of a change that precedes its pairs.
-func (c *Change) appendFields(b []byte, label string) []byte {
+func (r *Range) pairOf(t touch) (name, value []byte) {
+	m := &r.trees[t.tree].memtable
+	return m.key(m.pairs[t.pair]), m.value(m.pairs[t.pair])
+}
+
+// recordedTouches returns the pairs of a change, each once and in the order of their encoding, given where the kinds of
+// their names lie. It uses up the touches.
+func (r *Range) recordedTouches(c *Change, kindAt int) []touch {
+	recorded, lastWithValue := r.touched[:0], -1
+	for _, t := range r.touched {
+		name, value := r.pairOf(t)
+		if invariants.Enabled {
+			c.assertOwns(t.tree, name)
+		}
+		if isToken := t.tree != Rows && name[kindAt] == tokenName; isToken || slices.Contains(recorded, t) {
+			continue
+		}
+		if len(value) > 0 {
+			lastWithValue = len(recorded)
+		}
+		recorded = append(recorded, t)
+	}
+	if last := len(recorded) - 1; c.Format >= formats.V11 && lastWithValue >= 0 {
+		recorded[last], recorded[lastWithValue] = recorded[lastWithValue], recorded[last]
+	}
+	return recorded
+}
+
+// distances returns those of a change's wall time and clock from its logical time. The three run alike.
+func (c *Change) distances() (wallMillis, clockMillis int64) {
 	millis := c.Time.Duration().Milliseconds()
-	kind := byte(c.Kind)
-	if c.Creates {
-		kind |= createsBit
-	}
-	if end := strings.LastIndexByte(label, '/') + 1; end > 0 && c.Format >= formats.V11 {
-		shared := page.Shared(wire.ViewBytes(label[:end]), wire.ViewBytes(c.Key))
-		b = append(wire.Bytes(b, label[end:]), kind|folderBit)
-		b = wire.Bytes(wire.Len(b, shared), label[shared:end])
-	} else {
-		b = append(wire.Bytes(b, label), kind)
-	}
-	b = wire.Int(wire.Int(b, c.WallMillis-millis), c.Clock.Milliseconds()-millis) // the three run alike
+	return c.WallMillis - millis, c.Clock.Milliseconds() - millis
+}
+
+// appendFields encodes all of a change that precedes its pairs, in the form of the formats before 11.
+func (c *Change) appendFields(b []byte, label string) []byte {
+	wall, clock := c.distances()
+	b = wire.Int(wire.Int(append(wire.Bytes(b, label), byte(c.Kind)), wall), clock)
 	if c.Kind != command.NoEvent {
 		b = wire.Int(wire.Int(wire.Int(b, c.OnHandDelta), c.HeldDelta), c.ShortfallDelta)
 	}
 	return b
+}
+
+// appendFormat11Fields is appendFields for a change of so many pairs. It leaves a place for the last one's first byte.
+func (c *Change) appendFormat11Fields(b []byte, label string, pairs int) (_ []byte, lastHeadAt int) {
+	end := strings.LastIndexByte(label, '/') + 1
+	kind := byte(c.Kind) | format11Bit | c.deltaForm()
+	if c.Creates {
+		kind |= createsBit
+	}
+	b = append(wire.Bytes(b, label[end:]), kind, 0)
+	lastHeadAt = len(b) - 1
+	shared := page.Shared(wire.ViewBytes(label[:end]), wire.ViewBytes(c.Key))
+	b = wire.Bytes(wire.Len(wire.Len(b, pairs-1), shared), label[shared:end])
+	wall, clock := c.distances()
+	b = append(wire.Int(wire.Int(b, wall>>fineBits), clock>>fineBits), byte(wall&fineMask<<fineBits|clock&fineMask))
+	switch {
+	case kind&deltaForms != 0:
+		b = wire.Int(b, cmp.Or(c.OnHandDelta, c.HeldDelta))
+	case c.Kind != command.NoEvent:
+		b = wire.Int(wire.Int(wire.Int(b, c.OnHandDelta), c.HeldDelta), c.ShortfallDelta)
+	}
+	return b, lastHeadAt
+}
+
+// deltaForm returns the bits of deltaForms that suit a change.
+func (c *Change) deltaForm() byte {
+	switch {
+	case c.Kind == command.NoEvent || c.ShortfallDelta != 0:
+	case c.HeldDelta == 0:
+		return deltaIsOnHand
+	case c.OnHandDelta == 0:
+		return deltaIsHeld
+	case c.OnHandDelta == c.HeldDelta:
+		return deltaIsOnHand | deltaIsHeld
+	}
+	return 0
 }
 
 // touchedID returns the first id that has been put since the last Record, given where the kinds of its names lie.
@@ -155,10 +235,10 @@ func (c *Change) assertOwns(t Tree, name []byte) {
 	}
 }
 
-// appendNamed encodes a pair of the IDs or the Carts, given its name from the kind on.
-func (c *Change) appendNamed(b []byte, label string, t Tree, name, value []byte) []byte {
-	head := len(b)
-	if b = append(b, name[0]); t == Carts {
+// appendNamed encodes the name and the timestamp of a pair of the IDs or the Carts, given its name from the kind on.
+// It sets the pair's first byte, which has its place already, and returns the rest of the value.
+func (c *Change) appendNamed(b []byte, head int, label string, t Tree, name, value []byte) (_, rest []byte) {
+	if b[head] = name[0]; t == Carts {
 		b[head] |= inCarts
 	}
 	if string(name[1:]) == label {
@@ -169,7 +249,6 @@ func (c *Change) appendNamed(b []byte, label string, t Tree, name, value []byte)
 	timestamp, rest := SplitTimestamp(value)
 	switch {
 	case len(value) == 0:
-		return b
 	case timestamp == c.Clock:
 		b[head] |= datedNow
 	case timestamp == Forever:
@@ -178,29 +257,55 @@ func (c *Change) appendNamed(b []byte, label string, t Tree, name, value []byte)
 		b[head] |= datedApart
 		b = wire.Int(b, (timestamp - c.Clock).Milliseconds())
 	}
-	return wire.Bytes(b, rest)
+	return b, rest
 }
 
 // DecodeChange reads an item of an ArchiveSweep. The change's strings lie in the item's.
 func DecodeChange(item command.Item) (Change, error) {
 	r := wire.ReadString(item.Value)
-	c := Change{Key: item.Key, Time: command.LogicalTime(item.N), label: r.Text()}
+	c := Change{Key: item.Key, Time: command.LogicalTime(item.N), label: r.Text(), pairsBeforeLast: -1}
 	kind := r.Byte()
-	c.Kind, c.Creates = command.EventKind(kind&^(createsBit|folderBit)), kind&createsBit != 0
-	if kind&folderBit != 0 {
-		shared := r.Uint()
-		if shared > uint64(len(c.Key)) {
-			return c, wire.ErrMalformed
-		}
-		c.label = c.Key[:shared] + r.Text() + c.label
+	c.Kind, c.Creates = command.EventKind(kind&kindBits), kind&createsBit != 0
+	var wall, clock int64
+	if kind&format11Bit != 0 {
+		c.readFormat11Names(&r)
+		wall, clock = r.Int()<<fineBits, r.Int()<<fineBits
+		fine := int64(r.Byte())
+		wall, clock = wall|fine>>fineBits, clock|fine&fineMask
+	} else {
+		wall, clock = r.Int(), r.Int()
 	}
 	millis := c.Time.Duration().Milliseconds()
-	c.WallMillis, c.Clock = millis+r.Int(), time.Duration(millis+r.Int())*time.Millisecond
+	c.WallMillis, c.Clock = millis+wall, time.Duration(millis+clock)*time.Millisecond
 	if c.Kind != command.NoEvent {
-		c.ID, c.OnHandDelta, c.HeldDelta, c.ShortfallDelta = c.label, r.Int(), r.Int(), r.Int()
+		c.ID = c.label
+		c.readDeltas(&r, kind&deltaForms)
 	}
 	c.puts = wire.View(r.Rest())
 	return c, r.Err()
+}
+
+// readFormat11Names reads what lies between the kind and the times.
+func (c *Change) readFormat11Names(r *wire.Reader) {
+	c.lastHead, c.pairsBeforeLast = r.Byte(), int64(r.Len())
+	if shared := r.Uint(); shared <= uint64(len(c.Key)) {
+		c.label = c.Key[:shared] + r.Text() + c.label
+	} else {
+		r.Fail()
+	}
+}
+
+func (c *Change) readDeltas(r *wire.Reader, form byte) {
+	switch delta := r.Int(); form {
+	case deltaIsOnHand:
+		c.OnHandDelta = delta
+	case deltaIsHeld:
+		c.HeldDelta = delta
+	case deltaIsOnHand | deltaIsHeld:
+		c.OnHandDelta, c.HeldDelta = delta, delta
+	default:
+		c.OnHandDelta, c.HeldDelta, c.ShortfallDelta = delta, r.Int(), r.Int()
+	}
 }
 
 // Puts passes visit the pairs that the change put, as Range.Put took them. It must not keep them.
@@ -243,23 +348,37 @@ type encodedPair struct {
 
 func (c *Change) eachPair(visit func(encodedPair)) error {
 	r := wire.ReadString(c.puts)
-	for r.More() && !c.isNotice() {
-		p := encodedPair{head: r.Byte(), name: c.label, timestamp: c.Clock}
-		if p.head != 0 && p.head&namedByID == 0 {
-			p.name = r.Text()
+	if c.pairsBeforeLast < 0 {
+		for r.More() && !c.isNotice() {
+			c.readPair(&r, r.Byte(), true, visit)
 		}
-		switch p.head & datingBits {
-		case datedForever:
-			p.timestamp = Forever
-		case datedApart:
-			p.timestamp += time.Duration(r.Int()) * time.Millisecond
-		}
-		if p.head == 0 || p.head&datingBits != deletedPair {
-			p.value = r.Bytes()
-		}
-		if r.Err() == nil {
-			visit(p)
-		}
+		return r.Err()
 	}
+	for range c.pairsBeforeLast {
+		c.readPair(&r, r.Byte(), true, visit)
+	}
+	c.readPair(&r, c.lastHead, false, visit)
 	return r.Err()
+}
+
+// readPair reads what follows a pair's first byte. A value that is not sized is all the rest.
+func (c *Change) readPair(r *wire.Reader, head byte, isSized bool, visit func(encodedPair)) {
+	p := encodedPair{head: head, name: c.label, timestamp: c.Clock}
+	if head != 0 && head&namedByID == 0 {
+		p.name = r.Text()
+	}
+	switch head & datingBits {
+	case datedForever:
+		p.timestamp = Forever
+	case datedApart:
+		p.timestamp += time.Duration(r.Int()) * time.Millisecond
+	}
+	if !isSized {
+		p.value = r.Rest()
+	} else if head == 0 || head&datingBits != deletedPair {
+		p.value = r.Bytes()
+	}
+	if r.Err() == nil {
+		visit(p)
+	}
 }

@@ -1,10 +1,12 @@
 package statedb
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
@@ -58,15 +60,73 @@ func TestAChangeKeepsItsLabelWhereverThatHasSlashes(t *testing.T) {
 	}
 }
 
+func TestAChangeGivesBackItsFieldsAndPairs(t *testing.T) {
+	random, meta := rand.New(rand.NewPCG(3, 4)), &Meta{Range: describe(2, "", ""), Logical: 1 << 40}
+	r := treesOf(t, open(t, disk.New()), meta.Range)
+	number := func() int64 { return []int64{0, 0, 1, 1, -1, 15, 16, -17, 1 << 33, -1 << 33}[random.IntN(10)] }
+	value := func(timestamp ...time.Duration) (b []byte) {
+		if random.IntN(3) == 0 {
+			return nil
+		}
+		for _, at := range timestamp {
+			b = AppendTimestamp(b, at)
+		}
+		return append(b, strings.Repeat("v", 1+random.IntN(2)*random.IntN(200))...)
+	}
+	var want []string
+	for range 3000 {
+		meta.Logical += command.LogicalTime(1 + random.IntN(3000))
+		c := Change{
+			Key: "s/k", Time: meta.Logical, WallMillis: number(), Clock: time.Duration(1<<34+number()) * time.Millisecond,
+			Kind: command.EventKind(random.IntN(2) * random.IntN(int(command.EventAdjust)+1)),
+		}
+		format := formats.V10 + formats.Version(random.IntN(2))
+		if c.Kind != command.NoEvent {
+			c.ID, c.OnHandDelta, c.HeldDelta, c.ShortfallDelta = "s/c/1", number(), number(), number()
+			c.Creates = format == formats.V11 && random.IntN(2) == 0
+		}
+		pairs := map[string]string{}
+		for range 1 + random.IntN(4) {
+			tree, name, stored := Rows, []byte(c.Key), value()
+			if place := random.IntN(4); place > 0 {
+				tree = IDs + Tree(random.IntN(2))
+				name = [][]byte{Name(nil, c.Key, "s/c/1"), CartName(nil, c.Key), LineName(nil, c.Key, "other")}[place-1]
+				stored = value([]time.Duration{c.Clock, Forever, time.Second}[random.IntN(3)])
+			}
+			r.Put(tree, name, stored)
+			pairs[fmt.Sprint(tree, name)] = string(stored)
+		}
+		r.Put(IDs, TokenName(nil, c.Key, 1, 2), value(Forever))
+		want, c.Format = append(want, fmt.Sprint(c, pairs)), format
+		r.Record(&c)
+	}
+	must(t, r.Save(meta))
+	must(t, r.Changes(keyspace.Span{}, 0, 0).Read(func(item command.Item) bool {
+		c, err := DecodeChange(item)
+		must(t, err)
+		pairs := map[string]string{}
+		must(t, c.Puts(func(tree Tree, name, value []byte) { pairs[fmt.Sprint(tree, name)] = string(value) }))
+		c.label, c.puts, c.pairsBeforeLast, c.lastHead = "", "", 0, 0
+		if got := fmt.Sprint(c, pairs); got != want[0] {
+			t.Fatalf("%s has become %s", want[0], got)
+		}
+		want = want[1:]
+		return true
+	}))
+	if len(want) > 0 {
+		t.Errorf("%d changes are missing", len(want))
+	}
+}
+
 func TestALabelCannotShareMoreThanItsKeyHas(t *testing.T) {
-	value := append(wire.Bytes(nil, "x"), byte(command.EventAdd)|folderBit, 4, 0, 0, 0, 0, 0, 0)
+	value := append(wire.Bytes(nil, "x"), byte(command.EventAdd)|format11Bit, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0)
 	if c, err := DecodeChange(command.Item{Key: "sku", Value: string(value)}); err == nil {
 		t.Errorf("the label is %q", c.ID)
 	}
 }
 
 func TestAChangeOfACartsLineIsSmallAndGoesToOneFile(t *testing.T) {
-	const saves, linesPerSave, mostBytes = 600, 200, 36
+	const saves, linesPerSave, mostBytes = 600, 200, 31
 	random, meta := rand.New(rand.NewPCG(1, 2)), &Meta{Range: describe(2, "", ""), Format: formats.V11}
 	r := treesOf(t, open(t, disk.New()), meta.Range)
 	text := func(alphabet string, n int) (s string) {

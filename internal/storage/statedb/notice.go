@@ -38,7 +38,9 @@ func (r *Range) RecordNotice(c *Change, n Notice) {
 	r.lastChange = c.Time
 }
 
-func (c *Change) isNotice() bool { return c.puts != "" && c.puts[0] == noticeName|deletedPair }
+func (c *Change) isNotice() bool {
+	return c.pairsBeforeLast < 0 && c.puts != "" && c.puts[0] == noticeName|deletedPair
+}
 
 // Notice returns the change's notice, which is zero unless RecordNotice made it.
 func (c *Change) Notice() (Notice, error) {
