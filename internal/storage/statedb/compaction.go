@@ -94,7 +94,6 @@ func (r *Range) wasteful(t Tree) bool {
 		}
 		switch {
 		case !t.timestamped() || l.clockBytes() == 0:
-		case t == History && l.InFile() && !p.Scarce: // it will soon go as a whole
 		case l.halfLife < r.forgotten[t]:
 			garbage += l.clockBytes()/2 + 1
 		case l.shortLife < r.forgotten[t] && p.Scarce: // the rest may be long holds
@@ -219,10 +218,8 @@ func (t *tree) noteMerged(m *merge, made []layer) {
 	}
 	if m.whole {
 		t.pass, t.passedBytes = pass{}, 0
-	} else if t.pass.begun() && !slices.ContainsFunc(t.current(), t.pass.awaits) {
-		t.garbage, t.splits, t.failures = t.garbage-t.pass.garbage, t.splits-t.pass.splits, 0
-		t.pass, t.passedBytes = pass{}, sum(t.current()).bytes
 	}
+	t.endFinishedPass()
 }
 
 // Compaction merges some of a tree's runs into files, beside the range's commands.

@@ -43,6 +43,12 @@ func (t Tree) journalShares() int64 {
 	return 1
 }
 
+// needsPass reports whether a wasteful tree is a History of more than one file's size. A merge of all its runs would
+// give each file changes of every age, so that none could be dropped until the newest was trimmed.
+func (c candidate) needsPass() bool {
+	return c.tree == History && sum(c.files).bytes > c.store.fileBytes()
+}
+
 // changeName appends the name of a Change. Such names sort by key, and then by time.
 func changeName(b []byte, key string, at command.LogicalTime) []byte {
 	return binary.BigEndian.AppendUint64(escape(b, key), uint64(at)) // its first byte is the zero that ends the key
@@ -126,6 +132,7 @@ func (r *Range) dropTrimmed(b *batch) {
 	if t.replace(kept, len(layers)); kept == 0 {
 		t.garbage, t.splits, t.pass, t.passedBytes = 0, 0, pass{}, 0
 	}
+	t.endFinishedPass()
 	r.stageFiles(b)
 }
 

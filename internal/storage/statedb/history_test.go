@@ -155,3 +155,65 @@ func TestAChangeOfACartsLineIsSmallAndGoesToOneFile(t *testing.T) {
 		t.Errorf("%d files have been written, to keep %d bytes in %d", len(files), kept.bytes, kept.files)
 	}
 }
+
+// longHistory gives a range a run of changes for each of so many seconds, each in a file.
+func longHistory(t *testing.T, s *Store, seconds int) *Meta {
+	meta := &Meta{Range: describe(2, "", ""), Format: formats.V11}
+	r, random := treesOf(t, s, meta.Range), rand.New(rand.NewPCG(5, 6))
+	for second := range seconds {
+		for i := range 1000 {
+			key := fmt.Sprintf("%c%03d", 'a'+i%2*25, i)
+			meta.Logical = command.LogicalTimeOf(time.Duration(second)*time.Second + time.Duration(i+1)*time.Millisecond)
+			r.Put(Carts, CartName(nil, key), nil)
+			r.Record(&Change{Key: key, Time: meta.Logical, Kind: command.EventAdd, ID: incompressible(random, 1100)})
+		}
+		must(t, r.Save(meta))
+		compactAll(t, s, eager)
+	}
+	return meta
+}
+
+func incompressible(random *rand.Rand, bytes int) string {
+	text := make([]byte, bytes)
+	for i := range text {
+		text[i] = byte('a' + random.IntN(26))
+	}
+	return string(text)
+}
+
+// trimTo saves a range whose history begins after a time, and returns the space that this then takes.
+func trimTo(t *testing.T, s *Store, meta *Meta, at time.Duration) int64 {
+	r := s.Range(meta.Range.ID)
+	meta.Trimmed = command.LogicalTimeOf(at)
+	must(t, r.Save(meta))
+	compactAll(t, s, eager)
+	return sum(r.trees[History].current()).bytes
+}
+
+func TestTheHalvesOfASplitGiveBackTheirHistoryAsItIsTrimmed(t *testing.T) {
+	const seconds = 10
+	s := open(t, disk.New())
+	left := longHistory(t, s, seconds)
+	whole, right := trimTo(t, s, left, 0), left.Clone()
+	left.Range, right.Range = describe(2, "", "m"), describe(3, "m", "")
+	_, err := s.Range(2).Split(left, &right)
+	must(t, err)
+	compactAll(t, s, eager)
+	for _, half := range []*Meta{left, &right} {
+		if kept := trimTo(t, s, half, 2*time.Second); kept > whole*42/100 || kept < whole*38/100 {
+			t.Errorf("with a fifth trimmed, %v keeps %d bytes of %d", half.Range, kept, whole)
+		}
+	}
+}
+
+func TestAHistoryFromASnapshotGivesBackWhatIsTrimmed(t *testing.T) {
+	const seconds = 10
+	from, to := open(t, disk.New()), open(t, disk.New())
+	meta := longHistory(t, from, seconds)
+	to.SetPolicy(eager)
+	must(t, stage(t, from.Range(2).View(meta), to, 1<<20).Install())
+	whole := trimTo(t, to, meta, 0)
+	if kept := trimTo(t, to, meta, 7*time.Second); kept > whole*32/100 || kept < whole*28/100 {
+		t.Errorf("with seven tenths trimmed, it keeps %d bytes of %d", kept, whole)
+	}
+}

@@ -16,11 +16,15 @@ import (
 type pass struct {
 	upTo            uint64 // the files that have no higher number are still to be rewritten
 	garbage, splits int64  // the part of the tree's that will be gone at the end
+	// trimmed, unless it is zero, confines the pass of a History to the files that have changes from before that time.
+	trimmed time.Duration
 }
 
 func (p *pass) begun() bool { return p.upTo != 0 }
 
-func (p *pass) awaits(l layer) bool { return l.InFile() && l.Number <= p.upTo }
+func (p *pass) awaits(l layer) bool {
+	return l.InFile() && l.Number <= p.upTo && (p.trimmed == 0 || l.shortLife < p.trimmed)
+}
 
 // outgrownShare of a tree is how much it grows between passes.
 const outgrownShare = 8
@@ -51,6 +55,18 @@ func (r *Range) beginPass(tree Tree) {
 	if layers := t.current(); !t.pass.begun() && sum(layers).files > 0 && leading(layers, true) == len(layers) {
 		t.pass, t.passedAt = pass{upTo: r.store.folder.LastNumber(), garbage: t.garbage, splits: t.splits}, r.forgotten[tree]
 		t.passedAll = true
+		if tree == History && t.splits == 0 {
+			t.pass.trimmed = r.forgotten[History]
+			t.endFinishedPass()
+		}
+	}
+}
+
+// endFinishedPass must follow whatever may have left a pass with no file to rewrite, or no other could begin.
+func (t *tree) endFinishedPass() {
+	if t.pass.begun() && !slices.ContainsFunc(t.current(), t.pass.awaits) {
+		t.garbage, t.splits, t.failures = t.garbage-t.pass.garbage, t.splits-t.pass.splits, 0
+		t.pass, t.passedBytes = pass{}, sum(t.current()).bytes
 	}
 }
 

@@ -280,7 +280,7 @@ func (r *Range) overdue(t Tree) bool {
 	return t != History && waitingBytes/2 >= r.store.policy.Load().TreeBytes || r.crowded(t)
 }
 
-// choose returns the wasteful trees to compact next, the first last, and those that there is no room for.
+// choose returns the wasteful trees to compact next, the first last, and those that must make do with a pass.
 //
 // The parts of a split share their parent's files, and copying out of those frees nothing until all have
 // done so. So they go one family after another, and a family begins only if there is room for it to end.
@@ -311,7 +311,7 @@ func choose(wasteful []candidate, quota int64) (chosen, putOff []candidate) {
 		}
 	}
 	for _, c := range wasteful {
-		if c.needed > quota || growth(c) > 0 && !fits[c.family()] {
+		if c.needed > quota || c.needsPass() || growth(c) > 0 && !fits[c.family()] {
 			putOff = append(putOff, c)
 		} else {
 			chosen = append(chosen, c)
