@@ -78,46 +78,6 @@ func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done
 	})
 }
 
-// Transfer hands a range's leadership to the voter on another node, if that one is current.
-func (h *Host) Transfer(id keyspace.RangeID, to keyspace.NodeID) {
-	if g := h.ranges.group(id); g != nil {
-		g.do(func(r *replica.Replica) { r.Transfer(to) })
-	}
-}
-
-// Leave transfers every leadership, takes no more, and calls done when none is left or time is up.
-//
-// First handOver has its turn, which chooses and prepares the next leaders, and says when it has ended. What is still
-// led here then goes to any follower that can take it.
-func (h *Host) Leave(handOver func(ended func()), done func()) {
-	const patience, leastPatience = 3 * time.Second, time.Second
-	began := h.cfg.Runtime.Now()
-	h.health.handingOver.Store(true)
-	h.health.leaving.Store(true)
-	handOver(func() {
-		h.health.handingOver.Store(false)
-		h.shedLeaderships(max(began+patience, h.cfg.Runtime.Now()+leastPatience), done)
-	})
-}
-
-func (h *Host) shedLeaderships(deadline time.Duration, done func()) {
-	const period = 20 * time.Millisecond
-	// A successor needs our vote, and our last writes their answers. On slow disks that takes a while.
-	const successionSyncs, longestSuccession = 4, 2 * time.Second
-	succession := min(successionSyncs*h.cfg.Store.Log.LastWrite(), longestSuccession)
-	deadline += succession
-	var check func()
-	check = func() {
-		if h.counts.leaders.Load() == 0 || h.cfg.Runtime.Now() > deadline {
-			h.cfg.Runtime.After(succession, done)
-			return
-		}
-		h.wakeLeaders()
-		h.cfg.Runtime.After(period, check)
-	}
-	check()
-}
-
 // Measure reads through a range led here, corrects its size, and finds the key that halves it, if any does.
 func (h *Host) Measure(id keyspace.RangeID, done func(middle string, err error)) {
 	g := h.ranges.group(id)

@@ -33,6 +33,7 @@
 //	snapshots      snapshots; vacancy, for one that fits only in place of the old state
 //	merges         merge on the leader, and absorb on every replica; mergemessages, parking
 //	operations     admin, for splits and changes of members; verify, upgrade, excuses; image, for backups
-//	housekeeping   janitor, flusher, compactor, warmer, marks, neighbours
+//	leaderships    leaderships, which counts and transfers them; warmer, for their files
+//	housekeeping   janitor, flusher, compactor, marks, neighbours
 //	resources      memory, disk, logloan, history, health; chores, for the work that takes what callers leave
 package host

@@ -332,11 +332,9 @@ func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadStat
 	oldTerm, was := g.term.Swap(term), keyspace.NodeID(g.leader.Swap(uint32(leader)))
 	switch self := g.host.self.Node; {
 	case was != self && leader == self:
-		g.host.counts.leaders.Add(1)
-		g.noteLeading(true)
+		g.host.leaderships.note(g, true)
 	case was == self && leader != self:
-		g.host.counts.leaders.Add(-1)
-		g.noteLeading(false)
+		g.host.leaderships.note(g, false)
 		g.applier.deposed()
 	}
 	// A follower that has lost its leader goes on holding its entries, so that those who are elected execute theirs first.

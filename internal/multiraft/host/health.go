@@ -31,7 +31,7 @@ const (
 // Health returns the node's opinion of itself. It is cheap.
 func (h *Host) Health() health.State {
 	s := health.State{Slow: h.cfg.Slow(), Starved: h.cfg.Liveness.Starved()}
-	s.Leaving, s.Stalled, s.Full = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull()
+	s.Leaving, s.Stalled, s.Full = h.leaderships.leaving.Load(), h.health.stalled.Load(), h.disk.isFull()
 	s.ReserveLow, s.ReserveExhausted = h.disk.lacksRoomFor(datadir.Recording), h.disk.exhausted()
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
 	s.SlowSync = time.Duration(h.health.slowSync.Load())
@@ -45,9 +45,6 @@ func (g *group) Health() health.State { return g.host.Health() }
 // HomeRank implements replica.Host.
 func (g *group) HomeRank(node keyspace.NodeID) int { return g.host.cfg.HomeRank(g.desc.Load(), node) }
 
-// IsHandingOver implements replica.Host.
-func (g *group) IsHandingOver() bool { return g.host.health.handingOver.Load() }
-
 // LastSync implements replica.Host.
 func (g *group) LastSync() time.Duration { return g.host.cfg.Store.Log.LastWrite() }
 
@@ -56,10 +53,9 @@ func (h *Host) Commands() uint64 { return h.counts.commands() }
 
 // localHealth finds a stalled disk, and has an ailing node transfer its leaderships, whatever ails it.
 type localHealth struct {
-	host                       *Host
-	leaving, stalled, deadLink atomic.Bool
-	handingOver                atomic.Bool // see Leave
-	slowSync                   atomic.Int64
+	host              *Host
+	stalled, deadLink atomic.Bool
+	slowSync          atomic.Int64
 
 	// These belong to look.
 	was           health.State
@@ -137,9 +133,9 @@ func (l *localHealth) look() {
 	if is.Stalled && !l.was.Stalled {
 		h.cfg.Logger.Warn("the disk has stalled; transferring leaderships")
 	}
-	if is.Ailing() && h.counts.leaders.Load() > 0 && (is != l.was || now >= l.transferredAt+transferPeriod) {
+	if is.Ailing() && h.leaderships.count.Load() > 0 && (is != l.was || now >= l.transferredAt+transferPeriod) {
 		l.transferredAt = now
-		h.wakeLeaders()
+		h.leaderships.wakeAll()
 	}
 	l.was = is
 }

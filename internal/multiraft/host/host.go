@@ -179,6 +179,8 @@ type Host struct {
 	nearVouchers nearVouchers
 	counts       counts
 
+	leaderships // whose exported methods are the Host's
+
 	applyQueue  applyQueue
 	comparisons comparisons
 
@@ -193,7 +195,6 @@ type Host struct {
 	chores     *chores.Budget
 	flusher    flusher   // makes saves durable
 	compactor  compactor // merges the trees' runs
-	warmer     warmer    // loads leaders' files into the buffer pool
 	janitor    janitor   // runs the periodic chores
 	marker     marker    // lets ranges forget old ids
 	merger     merger    // leads the merges of neighbouring ranges
@@ -242,7 +243,6 @@ func newPools(cfg *Config) pools {
 type counts struct {
 	reads, writes atomic.Uint64 // commands served
 	chores        atomic.Uint64 // those of them that were chores
-	leaders       atomic.Int64
 	refusals      command.Refusals
 }
 
@@ -311,7 +311,8 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 	h.excuses.load()
 	h.flusher.start(h)
 	h.compactor.start(h)
-	h.warmer.start(h)
+	h.leaderships.host = h
+	h.leaderships.warmer.start(h)
 	h.disk.host, h.health.host, h.history.host = h, h, h
 	h.chores = h.newChores()
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1))}
@@ -350,14 +351,6 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 }
 
 func (h *Host) isLive(node keyspace.NodeID) bool { return h.cfg.Liveness.Get(node).Live }
-
-func (h *Host) wakeLeaders() {
-	for _, g := range h.ranges.all() {
-		if g.leaderNode() == h.self.Node {
-			g.stepper.Wake()
-		}
-	}
-}
 
 // failed stops the node if err is not nil, and reports whether it was.
 func (h *Host) failed(err error) bool {

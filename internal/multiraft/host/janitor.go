@@ -53,7 +53,7 @@ func (j *janitor) start(h *Host) {
 		h.early.age()
 		h.ahead.age(rt.Now())
 		if !j.resting.Load() {
-			h.warmer.planner.Wake()
+			h.leaderships.warmer.planner.Wake()
 		}
 		pass.Wake()
 	})
@@ -127,7 +127,7 @@ func (j *janitor) mayRest() bool {
 	const routineSyncs = 4 // between two passes, for checksums and marks
 	h, before, syncsBefore := j.host, j.activity, j.syncs
 	j.syncs, j.activity = h.cfg.Store.Syncs(), activity{
-		commands: h.counts.commands(), replicas: h.ranges.size(), leaders: h.counts.leaders.Load(),
+		commands: h.counts.commands(), replicas: h.ranges.size(), leaders: h.leaderships.count.Load(),
 		stateMiB: h.cfg.Store.State.Bytes() >> 20, head: h.cfg.Store.Log.Head(),
 	}
 	active := j.activity != before || j.syncs > syncsBefore+routineSyncs || h.disk.tight()

@@ -3,7 +3,6 @@ package host
 import (
 	"time"
 
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -59,10 +58,4 @@ func (m *marker) noteClocks(heard ticks.Reading) (noted []notedClock) {
 		}
 	}
 	return noted
-}
-
-// Leads reports whether this node believes that it leads a range.
-func (h *Host) Leads(id keyspace.RangeID) bool {
-	g := h.ranges.group(id)
-	return g != nil && g.leaderNode() == h.self.Node
 }

@@ -136,7 +136,7 @@ func (h *Host) Stats() Stats {
 		ApplyBehind: behind || full, LogBehind: h.janitor.logOverBudget.Load() || h.logBacklogged(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(), Shedding: h.admission.Shedding(),
-		Replicas: h.ranges.size(), Leaders: int(h.counts.leaders.Load()),
+		Replicas: h.ranges.size(), Leaders: int(h.leaderships.count.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total, DiskShort: disk.RoomFor(datadir.Keeping) < 0,
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),

@@ -25,7 +25,7 @@ const (
 	// since work that took so long was waiting for something else than a processor.
 	loadingCredit, maxRest = 2 * time.Millisecond, 500 * time.Millisecond
 
-	// expectationLasts is for how long one PrepareToLead keeps a range warm.
+	// expectationLasts is for how long one call of expect keeps a range warm.
 	expectationLasts = 5 * time.Second
 	// poolPatience is how long a leadership waits for the buffer pool. Its present node may need the relief.
 	poolPatience = 900 * time.Millisecond
@@ -46,7 +46,7 @@ type warmer struct {
 	expected map[keyspace.RangeID]expectation
 }
 
-// expectation is when PrepareToLead was first and last called for a range.
+// expectation is when expect was first and last called for a range.
 type expectation struct{ first, last time.Duration }
 
 func (w *warmer) start(h *Host) {
@@ -118,16 +118,9 @@ func (w *warmer) charge(began time.Duration) (rest time.Duration) {
 	return w.paidAt - now
 }
 
-// PrepareToLead brings a range's files into memory, and reports whether they are there.
-// The caller asks again until then.
-func (h *Host) PrepareToLead(id keyspace.RangeID) (ready bool) {
-	g, w := h.ranges.group(id), &h.warmer
-	if g == nil {
-		return true
-	}
-	if rows := g.applier.shared.Load(); rows == nil || !rows.HasFiles() {
-		return true
-	}
+// expect warms a range that is about to be led here, and reports whether its leadership need wait no longer.
+func (w *warmer) expect(id keyspace.RangeID) (ready bool) {
+	h := w.host
 	now := h.cfg.Runtime.Now()
 	w.mu.Lock()
 	e, wasExpected := w.expected[id]
@@ -141,11 +134,4 @@ func (h *Host) PrepareToLead(id keyspace.RangeID) (ready bool) {
 	}
 	cached, pooled := h.cfg.Store.State.Warmth(id)
 	return pooled || cached && now >= e.first+poolPatience
-}
-
-// noteLeading tells the store whether the group's rows will be read here.
-func (g *group) noteLeading(leading bool) {
-	if g.rows.SetServed(leading); leading && g.rows.HasFiles() {
-		g.host.warmer.planner.Wake()
-	}
 }
