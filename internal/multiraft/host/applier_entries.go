@@ -153,7 +153,7 @@ func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
 	case effect.Refused:
 		w.Refused = append(w.Refused, e.GetIndex())
 	case effect.View != nil:
-		g.checksum(effect.View, effect.Asker, entry.IsAwaited(e))
+		g.verifier.checksum(effect.View, effect.Asker, entry.IsAwaited(e))
 	case effect.Child != nil:
 		child := g.host.register(effect.Child, g.self, w.Recovery, &split{g, effect.Range})
 		g.host.cfg.Observer.Event(observe.SplitPublished, g.id)

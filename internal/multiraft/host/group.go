@@ -61,13 +61,13 @@ type group struct {
 	stepper        *sched.Serial
 
 	// stepping guards the rest.
-	phase         phase
-	stopped       *replica.Replica // the last replica, from its stop until another starts
-	rows          *apply.Shared
-	spare         inbox
-	alarmAt       time.Duration
-	verifications map[uint64]*verification
-	departure     departure
+	phase     phase
+	stopped   *replica.Replica // the last replica, from its stop until another starts
+	rows      *apply.Shared
+	spare     inbox
+	alarmAt   time.Duration
+	verifier  verifier
+	departure departure
 
 	applier applier
 	parking parking

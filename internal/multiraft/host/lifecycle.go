@@ -58,7 +58,7 @@ func (g *group) enter(next phase) {
 		g.wasDismissed.Store(true)
 	}
 	if next == dismissed || next == erasing {
-		g.abandonVerifications()
+		g.verifier.abandonAll()
 	}
 	if next == erasing && g.departure.damaged {
 		g.applier.do(func() error { return g.host.cfg.Store.NoteDiscarded(g.id) })
@@ -87,6 +87,7 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 	meta := m.Meta()
 	g := &group{host: h, id: meta.Range.ID, self: self}
 	g.stepper = sched.NewSerial(h.pools.step, g.step)
+	g.verifier.group = g
 	g.applier.group, g.applier.machine = g, m
 	// A neighbour that replays a merge, or an offer of a snapshot, may ask for these before this group has started.
 	g.applier.shared.Store(m.Shared())

@@ -153,9 +153,9 @@ func (g *group) take(m *replica.Message) {
 		}
 	case g.host.excuses.refuses(g.id, g.self, m.From):
 	case m.Kind == replica.Checksum:
-		g.collect(m.End.Index, m.Node, m.Number)
+		g.verifier.collect(m.End.Index, m.Node, m.Number)
 	case m.Kind == replica.Checksumming:
-		g.hearChecksumming(m.End.Index)
+		g.verifier.hearChecksumming(m.End.Index)
 	case m.Kind == replica.Diverged:
 		g.quarantine()
 	default:

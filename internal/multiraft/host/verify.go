@@ -39,6 +39,12 @@ type Verdict struct {
 	Unexplained bool
 }
 
+// verifier is a group's part in the comparisons of its range's checksums. The group's stepping guards it.
+type verifier struct {
+	group    *group
+	underWay map[uint64]*verification // those that this replica has asked for, by the indexes of their entries
+}
+
 type verification struct {
 	Verdict
 	done    func(Verdict, error)
@@ -64,22 +70,22 @@ func (h *Host) verify(id keyspace.RangeID, awaited, urgent bool, done func(Verdi
 	within(g, fail, func(r *replica.Replica) {
 		v := &verification{Verdict: Verdict{Sums: map[keyspace.NodeID]uint64{}}, done: done, awaited: awaited}
 		v.Index = r.ProposeAdmin(entry.AdminCommand{Kind: entry.Checksum, Asker: g.self, Awaited: urgent}, func(err error) {
-			if err != nil && (v.Index == 0 || g.verifications[v.Index] == v) {
-				delete(g.verifications, v.Index)
+			if err != nil && (v.Index == 0 || g.verifier.underWay[v.Index] == v) {
+				delete(g.verifier.underWay, v.Index)
 				fail(err)
 			}
 		})
 		if v.Index == 0 {
 			return
 		}
-		if g.verifications == nil {
-			g.verifications = map[uint64]*verification{}
+		if g.verifier.underWay == nil {
+			g.verifier.underWay = map[uint64]*verification{}
 		}
-		g.verifications[v.Index] = v
+		g.verifier.underWay[v.Index] = v
 		h.wheel.At(h.cfg.Runtime.Now()+verifyTimeout, sched.Func(func() {
 			g.do(func(r *replica.Replica) {
-				if g.verifications[v.Index] == v && r.Status().Committed < v.Index {
-					delete(g.verifications, v.Index)
+				if g.verifier.underWay[v.Index] == v && r.Status().Committed < v.Index {
+					delete(g.verifier.underWay, v.Index)
 					fail(errUncommitted)
 				}
 			})
@@ -88,7 +94,8 @@ func (h *Host) verify(id keyspace.RangeID, awaited, urgent bool, done func(Verdi
 }
 
 // checksum hashes a view as a chore, and tells the replica that asked.
-func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, urgent bool) {
+func (c *verifier) checksum(view *statedb.View, asker keyspace.ReplicaID, urgent bool) {
+	g := c.group
 	h, meta, kind := g.host, &view.Meta, chores.Routine
 	if urgent {
 		kind = chores.Verify
@@ -100,7 +107,7 @@ func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, urgent bo
 	if asker == g.self {
 		view.OnPair = totals.AddPair
 	} else if meta.Format >= formats.V11 {
-		h.sayChecksumming(report, &ended)
+		c.sayChecksumming(report, &ended)
 	}
 	summer := view.Checksummer()
 	h.chores.Run(kind, func() (bytes int, last bool) {
@@ -113,7 +120,7 @@ func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, urgent bo
 		switch {
 		case h.failed(err):
 		case asker == g.self:
-			g.post(func() { g.collectOwn(meta, totals, summer.Sum()) })
+			g.post(func() { c.collectOwn(meta, totals, summer.Sum()) })
 		default:
 			report.Kind, report.Number = replica.Checksum, summer.Sum()
 			h.send(&report)
@@ -123,57 +130,63 @@ func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, urgent bo
 }
 
 // sayChecksumming keeps the asker waiting until a checksum has ended. A busy node's may take minutes.
-func (h *Host) sayChecksumming(report replica.Message, ended *atomic.Bool) {
+func (c *verifier) sayChecksumming(report replica.Message, ended *atomic.Bool) {
+	g := c.group
+	h := g.host
 	h.wheel.At(h.cfg.Runtime.Now()+checksummingPeriod, sched.Func(func() {
 		if !ended.Load() {
 			report.Kind = replica.Checksumming
 			h.send(new(report))
-			h.sayChecksumming(report, ended)
+			c.sayChecksumming(report, ended)
 		}
 	}))
 }
 
-func (g *group) hearChecksumming(index uint64) {
-	if v := g.verifications[index]; v != nil {
+func (c *verifier) hearChecksumming(index uint64) {
+	g := c.group
+	if v := c.underWay[index]; v != nil {
 		v.heardAt = g.host.cfg.Runtime.Now()
 	}
 }
 
-func (g *group) collectOwn(meta *statedb.Meta, totals apply.RowTotals, sum uint64) {
-	if v := g.verifications[meta.Applied.Index]; v != nil {
+func (c *verifier) collectOwn(meta *statedb.Meta, totals apply.RowTotals, sum uint64) {
+	g := c.group
+	if v := c.underWay[meta.Applied.Index]; v != nil {
 		v.Range, v.meta, v.totals, v.heardAt = meta.Range, meta, totals, g.host.cfg.Runtime.Now()
-		g.collect(v.Index, g.host.self.Node, sum)
-		g.concludeOnceSilent(v)
+		c.collect(v.Index, g.host.self.Node, sum)
+		c.concludeOnceSilent(v)
 	}
 }
 
 // concludeOnceSilent does without the checksums of replicas that have not been heard for verifyTimeout.
-func (g *group) concludeOnceSilent(v *verification) {
+func (c *verifier) concludeOnceSilent(v *verification) {
+	g := c.group
 	h := g.host
 	switch deadline := v.heardAt + verifyTimeout; {
-	case g.verifications[v.Index] != v:
+	case c.underWay[v.Index] != v:
 	case h.cfg.Runtime.Now() >= deadline:
-		g.conclude(v.Index)
+		c.conclude(v.Index)
 	default:
-		h.wheel.At(deadline, sched.Func(func() { g.post(func() { g.concludeOnceSilent(v) }) }))
+		h.wheel.At(deadline, sched.Func(func() { g.post(func() { c.concludeOnceSilent(v) }) }))
 	}
 }
 
-func (g *group) collect(index uint64, node keyspace.NodeID, sum uint64) {
-	if v := g.verifications[index]; v != nil {
+func (c *verifier) collect(index uint64, node keyspace.NodeID, sum uint64) {
+	if v := c.underWay[index]; v != nil {
 		v.Sums[node] = sum
 		if v.Range != nil && len(v.Sums) == len(v.Range.Members) {
-			g.conclude(index)
+			c.conclude(index)
 		}
 	}
 }
 
-func (g *group) conclude(index uint64) {
-	v := g.verifications[index]
+func (c *verifier) conclude(index uint64) {
+	g := c.group
+	v := c.underWay[index]
 	if v == nil || v.Range == nil {
 		return
 	}
-	delete(g.verifications, index)
+	delete(c.underWay, index)
 	carried, agreed := map[uint64]bool{}, false // by each sum that a voter has
 	for _, m := range v.Range.Members {
 		if sum, ok := v.Sums[m.Node]; ok && !m.Learner {
@@ -183,22 +196,23 @@ func (g *group) conclude(index uint64) {
 	}
 	for _, m := range v.Range.Members {
 		if sum, ok := v.Sums[m.Node]; ok && !carried[sum] && (agreed || len(carried) > 1) {
-			g.reportMismatch(m, v, agreed)
+			c.reportMismatch(m, v, agreed)
 		}
 	}
 	if carried[v.Sums[g.host.self.Node]] && !v.Range.IsDirectory() {
-		g.auditRows(v)
+		c.auditRows(v)
 	}
 	g.host.later(func(error) { v.done(v.Verdict, nil) })(nil)
 }
 
-// abandonVerifications ends those of a group that will be given no more messages, and so no more checksums.
-func (g *group) abandonVerifications() {
-	for _, index := range slices.Sorted(maps.Keys(g.verifications)) {
-		v := g.verifications[index]
+// abandonAll ends those of a group that will be given no more messages, and so no more checksums.
+func (c *verifier) abandonAll() {
+	g := c.group
+	for _, index := range slices.Sorted(maps.Keys(c.underWay)) {
+		v := c.underWay[index]
 		g.host.later(func(err error) { v.done(Verdict{}, err) })(ErrNoReplica)
 	}
-	clear(g.verifications)
+	clear(c.underWay)
 }
 
 func (v *verification) quorumHas(sum uint64) bool {
@@ -210,7 +224,8 @@ func (v *verification) quorumHas(sum uint64) bool {
 
 // auditRows checks the rows on which a majority agree against their RowSum. No replica could repair a difference.
 // So every routine comparison reports it again, until an operator has been told, and the sum then begins afresh.
-func (g *group) auditRows(v *verification) {
+func (c *verifier) auditRows(v *verification) {
+	g := c.group
 	h := g.host
 	v.Unexplained = v.totals.LackExplanation()
 	if v.Unbalanced = v.totals.Contradict(v.meta); v.Unbalanced {
@@ -225,7 +240,8 @@ func (g *group) auditRows(v *verification) {
 }
 
 // reportMismatch reports a replica that differs from the others. If a majority agree, it is the one in the wrong.
-func (g *group) reportMismatch(m keyspace.Member, v *verification, outvoted bool) {
+func (c *verifier) reportMismatch(m keyspace.Member, v *verification, outvoted bool) {
+	g := c.group
 	h := g.host
 	h.cfg.Observer.Event(observe.ChecksumMismatch, g.id)
 	h.cfg.Logger.Error("replicas of a range differ", "range", v.Range, "index", v.Index, "node", m.Node, "checksums", v.Sums)
