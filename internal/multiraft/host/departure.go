@@ -25,6 +25,7 @@ const firstProbePause, lastProbePause = 100 * time.Millisecond, 3 * time.Second
 
 // departure is a group's way to the erasure of its state. Unless a field says otherwise, stepping guards it.
 type departure struct {
+	group *group
 	// elsewhere has the keys that have been found on other nodes. It is nil until the state may be erased.
 	elsewhere *keyspace.Descriptor
 	// offers are those since the last probe failed, by their first keys; see offers.go.
@@ -57,11 +58,11 @@ func (g *group) dismiss(reasonToKeep string) {
 	g.enter(dismissed)
 	g.departure.reasonToKeep = reasonToKeep
 	g.applier.do(func() error { // behind the last splits and merges, which decide what keys the state has
-		g.host.flusher.shortly(func() { g.post(g.recordDismissal) })
+		g.host.flusher.shortly(func() { g.post(g.departure.recordDismissal) })
 		g.post(func() {
 			g.unpark()
 			g.host.collectRightOf(g.desc.Load())
-			g.awaitServed(g.desc.Load().Start, firstProbePause)
+			g.departure.awaitServed(g.desc.Load().Start, firstProbePause)
 		})
 		return nil
 	})
@@ -71,15 +72,17 @@ func (g *group) dismiss(reasonToKeep string) {
 // bring it back, though other members may by then have been told that it is lost, and have ceased to wait for it.
 //
 // The state must have been flushed. Or a restart would replay its splits, and their children would inherit the doubt.
-func (g *group) recordDismissal() {
-	if g.phase == dismissed && !g.departure.damaged {
+func (s *departure) recordDismissal() {
+	g := s.group
+	if g.phase == dismissed && !s.damaged {
 		g.log.Recovery = raftlog.Amnesiac
-		g.log.Append(nil, onceSynced(func() { g.departure.recorded.Store(true) }))
+		g.log.Append(nil, onceSynced(func() { s.recorded.Store(true) }))
 	}
 }
 
 // awaitServed erases a dismissed group once its keys, from one on, are served. Those before it have been seen to be.
-func (g *group) awaitServed(from string, pause time.Duration) {
+func (s *departure) awaitServed(from string, pause time.Duration) {
+	g := s.group
 	if g.phase != dismissed {
 		return // a neighbour has absorbed it
 	}
@@ -88,40 +91,42 @@ func (g *group) awaitServed(from string, pause time.Duration) {
 		switch {
 		case g.phase != dismissed:
 		case allServed:
-			g.eraseDismissed(d)
+			s.eraseDismissed(d)
 		default:
-			g.gatherOffers(unserved, func() { g.passOffered(unserved, pause) })
+			s.gatherOffers(unserved, func() { s.passOffered(unserved, pause) })
 		}
 	})
 }
 
 // passOffered goes on from a key that is not served, if it has been offered. If not, the wait begins again.
-func (g *group) passOffered(unserved string, pause time.Duration) {
-	h, d, state := g.host, g.desc.Load(), &g.departure
-	next, allOffered := state.pastOffers(d, unserved)
-	if (allOffered || next != unserved) && state.reasonToKeep == "" {
-		state.reasonToKeep = "a removed replica makes way for a later state of its keys, which are not served"
+func (s *departure) passOffered(unserved string, pause time.Duration) {
+	g := s.group
+	h, d := g.host, g.desc.Load()
+	next, allOffered := s.pastOffers(d, unserved)
+	if (allOffered || next != unserved) && s.reasonToKeep == "" {
+		s.reasonToKeep = "a removed replica makes way for a later state of its keys, which are not served"
 	}
-	state.offers.Clear() // an offer counts only while it is being repeated
+	s.offers.Clear() // an offer counts only while it is being repeated
 	switch {
 	case g.phase != dismissed:
 	case allOffered:
-		g.eraseDismissed(d)
+		s.eraseDismissed(d)
 	case next != unserved:
-		g.awaitServed(next, pause)
+		s.awaitServed(next, pause)
 	default:
 		if pause < lastProbePause && 2*pause >= lastProbePause {
 			h.cfg.Logger.Warn("keeping a removed replica, since no other node serves its keys", "range", d)
 		}
 		h.cfg.Runtime.After(pause, func() {
-			g.post(func() { g.awaitServed(d.Start, min(2*pause, lastProbePause)) })
+			g.post(func() { s.awaitServed(d.Start, min(2*pause, lastProbePause)) })
 		})
 	}
 }
 
-func (g *group) eraseDismissed(elsewhere *keyspace.Descriptor) {
-	g.departure.elsewhere = elsewhere
-	if why := g.departure.reasonToKeep; why != "" {
+func (s *departure) eraseDismissed(elsewhere *keyspace.Descriptor) {
+	g := s.group
+	s.elsewhere = elsewhere
+	if why := s.reasonToKeep; why != "" {
 		g.applier.view(func(view *statedb.View) { g.keepAside(view, why) })
 	}
 	g.erase(true)
@@ -131,8 +136,9 @@ func (g *group) eraseDismissed(elsewhere *keyspace.Descriptor) {
 //
 // Only a group that has never started needs no probe. Its state is one that was erased before, under this same rule,
 // and that the replay of a split has brought back.
-func (g *group) assertExpendable() {
-	d, elsewhere := g.desc.Load(), g.departure.elsewhere
+func (s *departure) assertExpendable() {
+	g := s.group
+	d, elsewhere := g.desc.Load(), s.elsewhere
 	if g.phase == opening {
 		return
 	}

@@ -87,7 +87,7 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 	meta := m.Meta()
 	g := &group{host: h, id: meta.Range.ID, self: self}
 	g.stepper = sched.NewSerial(h.pools.step, g.step)
-	g.verifier.group = g
+	g.verifier.group, g.departure.group = g, g
 	g.applier.group, g.applier.machine = g, m
 	// A neighbour that replays a merge, or an offer of a snapshot, may ask for these before this group has started.
 	g.applier.shared.Store(m.Shared())
@@ -206,7 +206,7 @@ func (g *group) keepAside(view *statedb.View, why string) {
 // is gone for good, a tombstone keeps any old snapshot from bringing it back
 // without its votes; otherwise its log becomes an orphan.
 func (g *group) erase(forGood bool) {
-	g.assertExpendable()
+	g.departure.assertExpendable()
 	g.enter(erasing)
 	h, a := g.host, &g.applier
 	logBase := g.log.Base().Index

@@ -70,7 +70,7 @@ func (h *Host) deliver(m *replica.Message) {
 		h.tellKeysHeld(m)
 		return
 	case m.Kind == replica.KeysHeld && g != nil:
-		g.noteOffer(m.Descriptor)
+		g.departure.noteOffer(m.Descriptor)
 		return
 	case g == nil || g.self != m.To || g.wasDismissed.Load():
 		h.deliverToMissing(m, g)

@@ -26,26 +26,28 @@ func (s *departure) pastOffers(d *keyspace.Descriptor, key string) (_ string, al
 }
 
 // noteOffer tells a group that its state has kept out a snapshot. Any goroutine may call it.
-func (g *group) noteOffer(offer *keyspace.Descriptor) {
+func (s *departure) noteOffer(offer *keyspace.Descriptor) {
+	g := s.group
 	g.post(func() {
 		if g.phase == dismissed && offer.Epoch >= g.desc.Load().Epoch {
-			g.departure.offers.Set(offer.Start, offer)
+			s.offers.Set(offer.Start, offer)
 		}
 	})
 }
 
 // gatherOffers asks other nodes for the state's keys, and runs then in the group's step once they have had time to
 // answer. It does not ask unless a snapshot is being kept out, and the unserved key has yet to be offered.
-func (g *group) gatherOffers(unserved string, then func()) {
-	h, d, state := g.host, g.desc.Load(), &g.departure
-	next, allOffered := state.pastOffers(d, unserved)
-	if state.offers.Len() == 0 || allOffered || next != unserved {
+func (s *departure) gatherOffers(unserved string, then func()) {
+	g := s.group
+	h, d := g.host, g.desc.Load()
+	next, allOffered := s.pastOffers(d, unserved)
+	if s.offers.Len() == 0 || allOffered || next != unserved {
 		then()
 		return
 	}
 	published := h.cfg.RangeBefore(&keyspace.Descriptor{Span: keyspace.Span{Start: unserved}})
 	asked := map[keyspace.NodeID]bool{h.self.Node: true}
-	for _, r := range append(state.offers.Values(), d, cmp.Or(published, d)) {
+	for _, r := range append(s.offers.Values(), d, cmp.Or(published, d)) {
 		for _, m := range r.Members {
 			if !asked[m.Node] {
 				asked[m.Node] = true

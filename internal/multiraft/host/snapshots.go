@@ -117,13 +117,13 @@ func (r *snapshotReceiver) Reserve(
 		return nil, snapshot.Lost
 	case supersedes:
 		in.group.post(in.group.remove) // a node has one replica of a range, so ours was removed before this one was added
-		in.group.noteOffer(d)
+		in.group.departure.noteOffer(d)
 	case overlapping:
 		h.cfg.Observer.Event(observe.SnapshotOverlapped, d.ID)
 		for _, inTheWay := range h.ranges.overlapping(d.Span) {
 			inTheWay.do((*replica.Replica).AskForMissed)
 			inTheWay.collectIfAbsorbed(d)
-			inTheWay.noteOffer(d)
+			inTheWay.departure.noteOffer(d)
 			h.askAhead(d, self, inTheWay.desc.Load())
 		}
 	}
