@@ -17,7 +17,7 @@ var _ = register([]bug{
 		{"multiraft/snapshot/window.go", "bytes = -bytes / 2", ""},
 	}},
 	{name: "chores-have-no-floor", unit: "base/chores", edits: []edit{
-		{"base/chores/chores.go", "max(all, claim.floor)", "max(all, 1e-6)"},
+		{"base/chores/chores.go", "max(all, floorTimes*claim.floor)", "max(all, 1e-6)"},
 	}},
 	{name: "skip-forgets-new-holds", unit: "statemachine/apply", edits: []edit{
 		{applySkip, "m.meta.Skipping.For(statedb.IDs, m.name).Over(", "("},
