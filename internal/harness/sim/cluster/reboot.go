@@ -62,7 +62,12 @@ func (m *Machine) lendMark(placed datadir.Loan, stopped func()) {
 }
 
 // reclaimMark is a process's first step. It gets back a mark that was lent, if it can, and then opens the node.
+// Like a real node, it first refuses a folder that its build does not read, and so waits for no keeper in vain.
 func (l *instance) reclaimMark() {
+	if err := l.folder().CheckFormat(l.machine.Build); err != nil {
+		l.fatal(err)
+		return
+	}
 	lent, err := l.folder().OutstandingLoan(l, l.fs.Anchor)
 	if err != nil {
 		l.fatal(err)
