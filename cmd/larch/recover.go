@@ -395,7 +395,8 @@ func printOutcome(rounds []proposalView) {
 			fmt.Fprintln(stdout, "Every token has been revoked. Make new ones with larch token create.")
 		}
 		if v.givesUpFolders() {
-			fmt.Fprintln(stdout, "Empty the data folders that were given up, before any node starts on them again.")
+			fmt.Fprintln(stdout, "Move away the data of the folders that were given up, before any node starts there again. "+
+				"It may be the only copy of the writes at risk.")
 		}
 	}
 }

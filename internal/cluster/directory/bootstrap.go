@@ -140,7 +140,7 @@ func Draft(profiles []Profile, settings Settings, random uint64) (plan Bootstrap
 	for _, p := range profiles {
 		if p.boundCluster() != 0 && p.boundCluster() != plan.Cluster {
 			return plan, false, fmt.Errorf("%w: %s is of cluster %x and %s of cluster %x; "+
-				"leave one out, or empty its data folder", ErrOtherCluster, first.Addr, plan.Cluster, p.Addr, p.boundCluster())
+				"leave one out, or give it a new data folder", ErrOtherCluster, first.Addr, plan.Cluster, p.Addr, p.boundCluster())
 		}
 		begun = begun || p.Cluster != 0
 		if p.Cluster == 0 && p.Prepared != nil {

@@ -73,7 +73,7 @@ func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 	switch known, ok := d.predecessor(p); {
 	case p.Cluster != 0 && p.Cluster != d.cfg.Cluster:
 		done(Welcome{}, fmt.Errorf("%w: the data folder of %s is of cluster %x, but %s is of cluster %x; "+
-			"mend --join, or empty the folder to join this one", ErrOtherCluster, p.Addr, p.Cluster, d.cfg.Self.Addr, d.cfg.Cluster))
+			"mend --join, or use a new folder to join this one", ErrOtherCluster, p.Addr, p.Cluster, d.cfg.Self.Addr, d.cfg.Cluster))
 	case p.Addr != "" && p.Lineage <= d.cfg.Lineage && p.Build.Newest() < d.Formats().Active:
 		done(Welcome{}, p.Build.Check("the cluster", d.Formats().Active))
 	case p.Cluster != 0:

@@ -12,9 +12,12 @@ import (
 // If the other lineage is the later, larch recover has gone on without us, and we freeze so as to serve no old data.
 
 // ErrOutrun turns away a member for good: larch recover was run on a clone of its folder, while the cluster went on
-// with the original.
-var ErrOutrun = errors.New("larch recover was run on this data folder, which is an old copy: the cluster has run on " +
-	"with a later one; start the node on its own folder, or on an empty one")
+// with the original. The same comes of an original that runs again after the operator has said that it is off. No node
+// can tell which side is wanted, so the advice destroys neither.
+var ErrOutrun = errors.New("larch recover was run on this data folder, which is a copy, and the cluster has run on " +
+	"with a later one. Keep both folders, since each may have the only copy of some writes. " +
+	"To go on from this one, stop the nodes that larch recover gave up, and start this one again; " +
+	"otherwise start the node on its other folder, or on a new one")
 
 func (d *Directory) otherLineage(node keyspace.NodeID, theirs keyspace.Lineage) error {
 	survivor, givenUp := node, d.cfg.Self.ID
@@ -22,7 +25,7 @@ func (d *Directory) otherLineage(node keyspace.NodeID, theirs keyspace.Lineage) 
 		survivor, givenUp = givenUp, survivor
 	}
 	return fmt.Errorf("larch recover has gone on with n%d and without n%d, so they cannot work together; "+
-		"empty the data folder of the one that is not wanted", survivor, givenUp)
+		"stop the one that is not wanted, and move its data away, which may be the only copy of some writes", survivor, givenUp)
 }
 
 // survives reports whether a folder is, for all that we know, the very one that we knew as that node.

@@ -269,7 +269,7 @@ type LeftOutError struct{ Nodes []keyspace.NodeID }
 
 func (e *LeftOutError) Error() string {
 	return fmt.Sprintf("every key is served, but %s will stay frozen, having missed an earlier recovery: "+
-		"stop each, empty its data folder and start it with --join", Names(e.Nodes))
+		"stop each, move its data away and start it with --join", Names(e.Nodes))
 }
 
 // needs sorts the keys that are not served by what would bring them back.

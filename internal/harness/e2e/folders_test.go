@@ -233,6 +233,35 @@ func TestACopyOfAnOnlyReplicaLeavesItsOriginalAloneUntilARecoveryAdmitsTheLoss(t
 	larch(t, "", "stock", "add", "k", "100", "c", "--addr", copied.Addr).prints("101 on hand")
 }
 
+// The original runs again, against the operator's word. As its directory's only voter, it turns the recovered copy away.
+func TestARecoveredOnlyReplicaThatIsTurnedAwayIsToldToKeepItsFolder(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 1, Replicas: 1})
+	c.script("STOCK.ADD k 1 a -> 1")
+	original := c.Node(0)
+	original.Kill()
+	copied := cloneOf(t, original)
+	copied.Data, copied.Flags = copiedElsewhere(t, original).Data, append(copied.Flags, "--moved")
+	spawn(t, copied)
+	awaitLog(t, copied, "nothing can show that a copy has every write")
+	larch(t, "they are off\n", "recover", "--restored", briefSilence, "--addr", copied.Addr).prints("Recovered")
+	larch(t, "", "stock", "add", "k", "100", "b", "--addr", copied.Addr).prints("101 on hand")
+
+	copied.Kill()
+	must(t, original.Start(bounded(t)))
+	copied.Join = []string{original.Addr}
+	spawn(t, copied)
+	awaitLog(t, copied, "the cluster has run on with a later one")
+	<-copied.Exited()
+	if log := copied.LogTail(); !strings.Contains(log, "Keep both folders") {
+		t.Errorf("the only folder with the second write is not said to be needed:\n%s", log)
+	}
+
+	original.Kill() // as the message advises
+	must(t, copied.Start(bounded(t)))
+	larch(t, "", "stock", "get", "k", "--addr", copied.Addr).prints("101 on hand")
+}
+
 func TestCopiesBecomeAClusterOfTheirOwnBesideTheirOriginals(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})

@@ -182,7 +182,7 @@ func TestRecoverALostMajority(t *testing.T) {
 		prints("the directory", `["m", end)`, fmt.Sprintf("go on with n%d", c.Node(2).ID()), "are lost")
 	c.feed("recover\n", "recover "+briefSilence).fails("nothing changed")
 	c.awaitStatus("no change", unavailable)
-	c.feed("they are off\n", "recover "+briefSilence).prints("Recovered", "Empty the data folders")
+	c.feed("they are off\n", "recover "+briefSilence).prints("Recovered", "Move away the data")
 	c.script(`
 		STOCK.GET a       -> [1 0]
 		STOCK.ADD z 2 id  -> 2
@@ -193,7 +193,7 @@ func TestRecoverALostMajority(t *testing.T) {
 	returned := c.Node(0)
 	spawn(t, returned)
 	awaitLog(t, returned, "this node is frozen")
-	c.verb("status").prints("empty its data folder")
+	c.verb("status").prints("move its data away")
 	returned.Data = t.TempDir()
 	must(t, returned.Restart(bounded(t)))
 	c.script("STOCK.GET z -> [4 0]")

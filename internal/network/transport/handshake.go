@@ -179,7 +179,7 @@ func (n *Network) checkIdentity(h hello) refusal {
 	switch {
 	case h.cluster != n.cfg.Cluster:
 		return refusal(fmt.Sprintf("the dialler belongs to cluster %016x and the listener to %016x: "+
-			"give one of them another address, or empty its data folder and join it again", h.cluster, n.cfg.Cluster))
+			"give one of them another address, or a new data folder, and join it again", h.cluster, n.cfg.Cluster))
 	case h.to != n.cfg.Node:
 		return refusal(fmt.Sprintf("the dialler wanted node %d, but node %d listens at that address: "+
 			"this passes if they have just moved, and otherwise means that two nodes have the same --advertise", h.to, n.cfg.Node))

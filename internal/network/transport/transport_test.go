@@ -357,7 +357,7 @@ func TestRefusalsSayWhatToDo(t *testing.T) {
 	}{
 		"same release":      {member, hello{format: format + 1}},
 		"--certs":           {member, hello{format: format, secure: true}},
-		"empty its data":    {member, hello{format: format, cluster: 8, from: 1, to: 2}},
+		"a new data folder": {member, hello{format: format, cluster: 8, from: 1, to: 2}},
 		"--advertise":       {member, hello{format: format, cluster: 7, from: 1, to: 3}},
 		"must join":         {member, hello{format: format, cluster: 7, to: 2}},
 		"just joined":       {member, hello{format: format, cluster: 7, from: 4, to: 2}},

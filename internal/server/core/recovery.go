@@ -31,7 +31,8 @@ func frozen(s *datadir.Store) error {
 		return nil
 	case f.By != 0:
 		return errors.New("this node is frozen, since larch recover has gone on without it; " +
-			"its data is as it was. To have it rejoin, stop it, empty its data folder and start it with --join. " +
+			"its data is as it was, and may be the only copy of some writes. " +
+			"To have it rejoin, stop it, move its data away and start it with --join. " +
 			"If it is the other side that is not wanted, stop that and run larch recover --cancel here")
 	}
 	return errors.New("this node is frozen by a larch recover that has not finished, or a larch restore: " +

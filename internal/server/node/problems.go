@@ -27,7 +27,7 @@ func diskChecks(m *core.Member) []problem.Check {
 	return []problem.Check{{
 		Kind:    "disk-full",
 		Why:     "the disk is nearly full, so a range that has no majority with disk space elsewhere takes only deletes and the ends of holds",
-		Advice:  "delete keys, empty the data folder's aside/, shorten the id window, grow the disk or add nodes",
+		Advice:  "delete keys, move the data folder's aside/ to another disk, shorten the id window, grow the disk or add nodes",
 		Present: func() bool { return m.Host.Health().Full },
 	}, {
 		Kind:    "disk-stalled",

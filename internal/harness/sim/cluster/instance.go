@@ -112,7 +112,7 @@ func (l *instance) open() {
 	})
 	l.node = e
 	if err != nil {
-		refused := l.process.Alive() && m.Damaged && !errors.Is(err, ErrSync) && strings.Contains(err.Error(), "empty the folder")
+		refused := l.process.Alive() && m.Damaged && !errors.Is(err, ErrSync) && strings.Contains(err.Error(), datadir.AdviceOnRebuilding)
 		l.fatal(err)
 		if refused {
 			c.Logf("the operator empties %v's folder, as the message says", m)
@@ -224,7 +224,7 @@ func (l *instance) fatal(err error) {
 	case errors.Is(err, ErrSync), errors.Is(err, datadir.ErrNotMounted) && m.Disk.UnderMount:
 	case !m.Damaged:
 		c.Failf("%v stopped on a sound disk: %w", m, err)
-	case !errors.Is(err, datadir.ErrCorrupt) && !pebble.IsCorruptionError(err) && !strings.Contains(err.Error(), "empty the folder"):
+	case !errors.Is(err, datadir.ErrCorrupt) && !pebble.IsCorruptionError(err) && !strings.Contains(err.Error(), datadir.AdviceOnRebuilding):
 		c.Failf("%v stopped for something other than its damage: %w", m, err)
 	}
 	c.Logf("%v stops: %v", m, err)
