@@ -102,7 +102,19 @@ func (c *ruleSetCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(stdout, "%s now has %s, in place of %s.\n%s\n",
 				legible(r.Prefix), flagsOfRule(r), flagsOfRule(was), howRangesFollow)
 		}
+		if after, err := before.With(r); err == nil {
+			fmt.Fprint(stdout, noteOnSecondHome(after.At(r.Prefix).Placement))
+		}
 	})
+}
+
+// noteOnSecondHome returns a line for a placement that seems to name a region to fail over to, and has none.
+func noteOnSecondHome(p keyrules.Placement) string {
+	if p.Survive != keyrules.SurviveZone || len(p.Home) < 2 {
+		return ""
+	}
+	return fmt.Sprintf("With --survive zone, every replica of these keys is in %s, so %s cannot take over from it.\n",
+		legible(p.Home[0]), legible(p.Home[1]))
 }
 
 type ruleListCmd struct{ clusterFlags }

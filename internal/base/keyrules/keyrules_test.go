@@ -116,3 +116,31 @@ func TestASurveyNeedsTheEdgesOfPartedGroupsAndSkipsWithinGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestACrossingMatchesJustTheKeysThatBothPrefixesMatch(t *testing.T) {
+	words := func(most int, parts ...string) []string {
+		all := []string{""}
+		for from := 0; most > 0; most-- {
+			shorter := all[from:]
+			from = len(all)
+			for _, word := range shorter {
+				for _, part := range parts {
+					all = append(all, word+part)
+				}
+			}
+		}
+		return all[1:]
+	}
+	matches := func(prefix, key string) bool { match, _ := Rule{Prefix: prefix}.match(key); return match != "" }
+	prefixes, keys := words(3, "a", "b", "/", "*/"), words(5, "a", "b", "/")
+	for _, a := range prefixes {
+		for _, b := range prefixes {
+			both, cross := crossPrefixes(a, b)
+			for _, key := range append(keys, both) {
+				if got := cross && matches(both, key); got != (matches(a, key) && matches(b, key)) {
+					t.Fatalf("%q and %q cross at %q (%v), which is wrong for %q", a, b, both, cross, key)
+				}
+			}
+		}
+	}
+}

@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -124,7 +125,33 @@ func (f *Fleet) CheckRuleChange(next keyrules.Set, prefix string) error {
 			return fmt.Errorf("the rule for %q could then not be met: %w", r.Prefix, err)
 		}
 	}
+	for c, why := range regions.unmetCrossings(next, f.Replicas) {
+		if !next.At(c.Prefix).Placement.Equal(f.Rules.At(c.Prefix).Placement) {
+			return fmt.Errorf("the keys under %q would have --survive zone from %q and their --home from %q, and %w; "+
+				"first give them a rule of their own", c.Prefix, c.A.Prefix, c.B.Prefix, why)
+		}
+	}
 	return nil
+}
+
+// unmetCrossings yields the keys that have their survival from one rule and their home from another, and cannot have
+// both. That takes --survive zone, since every other setting can be met or not by itself.
+func (r Regions) unmetCrossings(rules keyrules.Set, replicas int) iter.Seq2[keyrules.Crossing, error] {
+	canHoldAll := map[string]bool{}
+	for region := range r {
+		canHoldAll[region] = r.CanSurviveZone(region, replicas)
+	}
+	survivesZone := func(rule keyrules.Rule) bool { return rule.Survive == keyrules.SurviveZone }
+	hasSmallHome := func(rule keyrules.Rule) bool { return len(rule.Home) > 0 && !canHoldAll[rule.Home[0]] }
+	return func(yield func(keyrules.Crossing, error) bool) {
+		for c := range rules.Crossings(survivesZone, hasSmallHome) {
+			p := rules.At(c.Prefix).Placement
+			isDecisive := p.Equal(keyrules.Placement{Home: c.B.Home, Survive: c.A.Survive}) // no longer prefix overrules them
+			if isDecisive && !yield(c, r.Check(p, replicas)) {
+				return
+			}
+		}
+	}
 }
 
 // unmetRule says why the first rule that ranges with so many replicas could not meet cannot be met.
@@ -134,6 +161,9 @@ func (f *Fleet) unmetRule(replicas int) (prefix string, why error) {
 		if err := regions.Check(placementUnder(f.Rules, r), replicas); err != nil {
 			return r.Prefix, err
 		}
+	}
+	for c, why := range regions.unmetCrossings(f.Rules, replicas) {
+		return c.A.Prefix, fmt.Errorf("the keys under %q have their --home from %q, and %w", c.Prefix, c.B.Prefix, why)
 	}
 	return "", nil
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -68,5 +69,33 @@ func TestMoreReplicasAreRefusedIfARegionWouldHaveMostOfThem(t *testing.T) {
 	}
 	if err := fleetIn(3, "e e c c w").CheckReplicas(5); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTwoRulesAreRefusedIfTheKeysThatBothMatchCouldNotBePlaced(t *testing.T) {
+	f := fleetIn(3, "e/a e/b e/c c w")
+	set := func(prefix string, p keyrules.Placement) error {
+		next, _ := f.Rules.With(keyrules.Rule{Prefix: prefix, Placement: p})
+		err := f.CheckRuleChange(next, prefix)
+		if err == nil {
+			f.Rules = next
+		}
+		return err
+	}
+	east, west := keyrules.Placement{Home: []string{"e"}}, keyrules.Placement{Home: []string{"w"}}
+	if err := set("d/", keyrules.Placement{Home: east.Home, Survive: keyrules.SurviveZone}); err != nil {
+		t.Fatal(err)
+	}
+	if err := set("*/q/", west); err == nil || !strings.Contains(err.Error(), `under "d/q/"`) {
+		t.Errorf("a home in the west for some keys that must stay in three zones: %v", err)
+	}
+	if err := errors.Join(set("e/*/", west), set("d/q/", east), set("*/q/", west)); err != nil || len(f.Shortfalls()) > 0 {
+		t.Errorf("once those keys have a rule of their own: %v, with the shortfalls %v", err, f.Shortfalls())
+	}
+	if f.CheckRuleChange(f.Rules.Without("d/q/"), "d/q/") == nil {
+		t.Error("that rule can be removed")
+	}
+	if f.Rules = f.Rules.Without("d/q/"); len(f.Shortfalls()) != 1 || set("z/", west) != nil {
+		t.Errorf("without that rule, the shortfalls are %v, or another rule is barred", f.Shortfalls())
 	}
 }

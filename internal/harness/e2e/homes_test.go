@@ -6,8 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/geography"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // requirePlacement waits as an operator would, and then wants the range that begins at a key to be led from one region,
@@ -70,8 +73,10 @@ func TestStoresLiveWhereTheirRulesSayAndStatusTellsWhenTheyCannot(t *testing.T) 
 		c.verb("rule " + line).fails(why)
 	}
 	c.verb("rule set a/ --home west,central --survive region").prints()
+	c.verb("rule set b/ --home east,west").prints()
+	c.verb("rule set b/1/ --survive zone").prints("west cannot take over")
 	c.verb("rule set b/ --home east").prints()
-	c.verb("rule set b/1/ --survive zone").prints()
+	c.verb("rule set */1/q/ --home west").fails(`under "b/1/q/"`)
 	c.verb("rule remove b/").fails("needs a --home")
 	c.verb("config set replicas 5").fails("could then not be met")
 	c.verb("node drain 1").fails("first add a node in its place")
@@ -83,6 +88,7 @@ func TestStoresLiveWhereTheirRulesSayAndStatusTellsWhenTheyCannot(t *testing.T) 
 		n.Kill()
 	}
 	c.requireProblem("No node of the region west answers, so 0 ranges wait for it")
+	c.verb(fmt.Sprint("node remove ", west[0].ID())).fails("no other node of the region west is up")
 	for _, n := range west {
 		must(t, n.Start(t.Context()))
 	}
@@ -94,4 +100,29 @@ func TestStoresLiveWhereTheirRulesSayAndStatusTellsWhenTheyCannot(t *testing.T) 
 	c.requireProblem(`the rule for "b/1/" can no longer be met`)
 	c.verb("rule remove b/1/").prints()
 	c.requirePlacement("b/", "east", "central east west")
+}
+
+func TestStatusBlamesTheRegionThatIsCutOffThoughItHasMostOfTheNodes(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 5, Geography: geography.Geography{Regions: []string{"east", "central", "west"}}})
+	c.Node(4).Kill()
+	c.Node(4).Region = "east"
+	must(t, c.Node(4).Start(t.Context()))
+	c.verb("status --wait 2m").prints()
+	east := []keyspace.NodeID{c.Node(0).ID(), c.Node(3).ID(), c.Node(4).ID()}
+	slices.Sort(east)
+	c.Links().Impair(links.Impairment{Affects: func(from, to keyspace.NodeID) bool {
+		return from != 0 && slices.Contains(east, from) != slices.Contains(east, to)
+	}})
+	eventually(t, func() error {
+		var s adminclient.Status
+		larch(t, "", "status", "--json", "--addr", c.Node(0).Advertised()).decode(&s)
+		isBlamed := func(problem string) bool {
+			return strings.HasPrefix(problem, fmt.Sprintf("On n%d, n%d and n%d, too few", east[0], east[1], east[2]))
+		}
+		if s.Live() != 5 || s.Unavailable != 0 || !slices.ContainsFunc(s.Problems, isBlamed) {
+			return fmt.Errorf("the status is %+v", s)
+		}
+		return nil
+	})
 }

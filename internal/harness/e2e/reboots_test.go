@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
@@ -21,6 +23,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
 	"github.com/larchkv/larch/internal/ops/adminclient"
+	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
 // rebootAsPlanned leaves the machine up, without its marks, and the node stopped.
@@ -269,4 +272,24 @@ func TestTheRollProbesANodeByItsAdvertisedHost(t *testing.T) {
 	if out, err := script.CombinedOutput(); err != nil || !strings.Contains(string(out), "is back") {
 		t.Errorf("%v: %s", err, out)
 	}
+}
+
+func TestAWrongBuildIsRefusedBeforeItAsksForTheMark(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.verb("status --wait 1m").prints()
+	n := c.Node(0)
+	n.StopForReboot()
+	awaitLog(t, n, "lent this node's mark")
+	folder := datadir.Folder{FS: vfs.Default, Dir: n.Data}
+	label, err := folder.ReadFile("IDENTITY")
+	must(t, err)
+	must(t, folder.WriteFile("IDENTITY", []byte(`{"Format":99}`)))
+	spawn(t, n)
+	awaitLog(t, n, "run the newer build")
+	if log := n.LogTail(); strings.Contains(log, "mark back") {
+		t.Errorf("it has logged:\n%s", log)
+	}
+	must(t, folder.WriteFile("IDENTITY", label))
+	must(t, n.Restart(bounded(t)))
 }

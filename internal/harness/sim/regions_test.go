@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,4 +58,27 @@ func TestRegionsAreRecordedOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
 	}
 	w.Finalize(w.Machines[0], w.Config.NewBuild, func(error) {})
 	w.Require("the regions are known", time.Minute, func() bool { return w.knowRegions((*cluster.Machine).Region) })
+}
+
+func TestARegionThatHasMostOfTheNodesKnowsThatItIsTheOneCutOff(t *testing.T) {
+	t.Parallel()
+	w := customTestCluster(t, 1, acrossRegions, func(cfg *cluster.Config) { cfg.Rebalancer.Still = false })
+	large := w.Machines[0].Region()
+	for range 2 {
+		m := w.Add()
+		m.PlaceIn(large)
+		m.Start()
+		w.Require("a node joins", 10*time.Second, func() bool { return m.Member() != nil })
+	}
+	w.Require("every node has a replica", 10*time.Minute, func() bool {
+		return !slices.ContainsFunc(w.Machines, func(m *cluster.Machine) bool { return len(m.Replicas()) == 0 })
+	})
+	w.Run(10 * time.Second)
+	w.Cut(func(from, to *cluster.Machine) bool { return (from.Region() == large) != (to.Region() == large) })
+	w.Run(10 * time.Second)
+	for _, m := range w.Machines {
+		if got := m.Member().CutOff(); got != (m.Region() == large) {
+			t.Errorf("%v in the %s takes itself for cut off: %v", m, m.Region(), got)
+		}
+	}
 }

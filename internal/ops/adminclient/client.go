@@ -268,6 +268,9 @@ func explain(addr string, err error) error {
 		return fmt.Errorf("%s did not answer in time", addr)
 	case strings.Contains(s.Message(), "connection refused"):
 		return fmt.Errorf("nothing listens on %s: is the node running, and is that its --listen address?", addr)
+	case strings.Contains(s.Message(), "server preface") && hasHungUp(s.Message()):
+		return fmt.Errorf("%s closed the connection without an answer: if that is a proxy, is the node behind it running? "+
+			"Otherwise name a node's --listen address, and give --certs if it has them", addr)
 	case strings.Contains(s.Message(), "server preface"):
 		return fmt.Errorf("%s does not speak gRPC: name a node's --listen address, and give --certs if it has them", addr)
 	case strings.Contains(s.Message(), "authentication handshake failed"):
@@ -275,6 +278,11 @@ func explain(addr string, err error) error {
 	default:
 		return fmt.Errorf("%s: %s", addr, s.Message())
 	}
+}
+
+// hasHungUp reports whether gRPC's words are those for a connection that the other end has closed.
+func hasHungUp(words string) bool {
+	return strings.Contains(words, "EOF") || strings.Contains(words, "connection reset")
 }
 
 // pause waits between two attempts.

@@ -139,7 +139,7 @@ func (r *roster) shortage(leaver uint32) string {
 		able += count(id != leaver && n.State == directory.Active.String())
 	}
 	if able >= r.wanted {
-		return ""
+		return r.regionalShortage(leaver)
 	}
 	return fmt.Sprintf("each range needs %d nodes, and only %d others are up, active and have disk space; add a node first", r.wanted, able)
 }

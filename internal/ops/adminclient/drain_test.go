@@ -66,3 +66,19 @@ func TestADrainEndsThoughTheNodeCannotEraseWhatHasLeftIt(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeOfALostRegionIsNotDrainedUntilAnotherCanTakeItsPlace(t *testing.T) {
+	for successor, isRefused := range map[string]bool{"east": true, "west": false, "north": false} {
+		r := rosterOf(7, 3, 6)
+		r.wanted = 3
+		for i, region := range []string{"east", "central", "west", "east", "central", "west", successor} {
+			r.nodes[uint32(i+1)].Region, r.nodes[uint32(i+1)].State = region, "active"
+		}
+		if why := r.shortage(3); strings.Contains(why, "no other node of the region west is up") != isRefused {
+			t.Errorf("with a new node in the %s: %q", successor, why)
+		}
+		if why := r.shortage(1); why != "" {
+			t.Errorf("a node of the east cannot be drained: %s", why)
+		}
+	}
+}

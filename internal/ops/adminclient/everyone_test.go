@@ -139,3 +139,44 @@ func TestOneSeedsWordOnATokenIsNotFinal(t *testing.T) {
 		}
 	}
 }
+
+// n1 to n3 are one region. It has most of the nodes, but the directory's voters are n1, n4 and n5.
+func TestALargeRegionThatIsCutOffDoesNotTakeTheMajorityForStrays(t *testing.T) {
+	for name, c := range map[string]struct {
+		disputed []uint32 // by n1
+		present  []uint32
+	}{
+		"a network partition":  {nil, []uint32{1, 2, 3, 4, 5}},
+		"n4 and n5 are clones": {[]uint32{4, 5}, []uint32{1, 2, 3}},
+	} {
+		summaries := map[uint32]*adminpb.Summary{
+			1: {Version: 1, InTouch: []uint32{2, 3}, Disputed: c.disputed},
+			2: {Version: 1, InTouch: []uint32{1, 3}}, 3: {Version: 1, InTouch: []uint32{1, 2}},
+			4: {Version: 2, InTouch: []uint32{5}, Led: []uint64{uint64(keyspace.DirectoryRange)}},
+			5: {Version: 2, InTouch: []uint32{4}},
+		}
+		answer := func(_ context.Context, _ string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+			var node uint32
+			fmt.Sscanf(conn.Target(), "passthrough:///n%d", &node)
+			switch reply := reply.(type) {
+			case *adminpb.DirectoryReply:
+				reply.Cluster, reply.Node, reply.Version = 1, node, summaries[node].Version
+				for id := range summaries {
+					reply.Nodes = append(reply.Nodes, &adminpb.Node{Id: id, Addr: fmt.Sprint("n", id)})
+				}
+			case *adminpb.Summary:
+				proto.Merge(reply, summaries[node])
+			}
+			return nil
+		}
+		client := New([]string{"n1"}, grpc.WithUnaryInterceptor(answer))
+		defer client.Close()
+		r, err := client.fetchRoster(t.Context(), time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if present := slices.Sorted(maps.Keys(r.present)); !slices.Equal(present, c.present) {
+			t.Errorf("%s: those present are %v", name, present)
+		}
+	}
+}

@@ -1,7 +1,10 @@
 package adminclient
 
 import (
+	"fmt"
+	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +34,30 @@ func TestEachLookForASilentNodeDialsIt(t *testing.T) {
 	for look := range int64(3) {
 		if _, _, err := c.report(t.Context(), l.Addr().String(), time.Minute); err == nil || dials.Load() <= look {
 			t.Fatalf("look %d ended with %v, after %d dials", look+1, err, dials.Load())
+		}
+	}
+}
+
+// A proxy whose node is down takes the connection, and then closes it.
+func TestOnlyAnAnswerInAnotherProtocolIsSaidNotToBeGRPC(t *testing.T) {
+	for answer, want := range map[string]string{"": "is the node behind it running", "-ERR unknown command\r\n": "does not speak gRPC"} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		go func() {
+			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+				io.WriteString(conn, answer)
+				conn.(*net.TCPConn).CloseWrite()
+				io.Copy(io.Discard, conn)
+				conn.Close()
+			}
+		}()
+		c := New([]string{l.Addr().String()}, Credentials(nil, "")...)
+		defer c.Close()
+		if _, _, err := c.report(t.Context(), l.Addr().String(), time.Minute); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("after the answer %q: %v", answer, err)
 		}
 	}
 }

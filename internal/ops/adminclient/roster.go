@@ -61,12 +61,43 @@ func (r *roster) hearers() map[uint32]int {
 	return hearers
 }
 
+// sideOf returns the nodes to which a chain of heartbeats joins one, and the nodes whose history any of those disputes.
+func (r *roster) sideOf(first uint32) (joined, disputed map[uint32]bool) {
+	joined, disputed = map[uint32]bool{}, map[uint32]bool{}
+	for next := []uint32{first}; len(next) > 0; next = next[1:] {
+		if node := next[0]; !joined[node] {
+			joined[node], next = true, append(next, r.present[node].GetInTouch()...)
+			maps.Copy(disputed, setOf(r.present[node].GetDisputed()))
+		}
+	}
+	return joined, disputed
+}
+
+// majorityBeyond returns the directory's leader, if a network partition parts a seed from it, and otherwise zero.
+// The seed's side may have more nodes, as a large region has, but the majority that counts is the directory's.
+func (r *roster) majorityBeyond(seed uint32) (leader uint32) {
+	joined, disputed := r.sideOf(seed)
+	for node, summary := range r.present {
+		switch {
+		case !slices.Contains(summary.Led, uint64(keyspace.DirectoryRange)):
+		case joined[node] || disputed[node]:
+			return 0
+		default:
+			leader = node
+		}
+	}
+	return leader
+}
+
 // aheadOf returns the node that has followed the directory furthest beyond a seed, or zero. A copy from another
-// cluster may seem to have, but no member hears it. So the seed must hear that node, or be the more cut off of the two.
+// cluster may seem to have, but no member hears it. So the seed must hear that node, or be the more cut off of the two:
+// fewer nodes hear the seed, or the directory's majority is on the other side.
 func (r *roster) aheadOf(seed *adminpb.DirectoryReply) (ahead uint32) {
 	version, heard, hearers := seed.Version, r.present[seed.Node].GetInTouch(), r.hearers()
+	withMajority, _ := r.sideOf(r.majorityBeyond(seed.Node))
 	for node, summary := range r.present {
-		cutOff := hearers[seed.Node] < hearers[node] || len(heard) == 0 && len(summary.InTouch) > 0
+		isLessHeard := hearers[seed.Node] < hearers[node] || len(heard) == 0 && len(summary.InTouch) > 0
+		cutOff := isLessHeard || withMajority[node]
 		outvoted := cutOff && slices.Contains(summary.Disputed, seed.Node) // it is the seed that is the stray
 		if summary.Version > version && (slices.Contains(heard, node) || cutOff) || outvoted && ahead == 0 {
 			ahead, version = node, summary.Version
@@ -80,13 +111,7 @@ func (r *roster) aheadOf(seed *adminpb.DirectoryReply) (ahead uint32) {
 // ranges' members.
 func (r *roster) dropStrays(seed *adminpb.DirectoryReply) {
 	version := cmp.Or(r.present[r.ahead].GetVersion(), seed.Version)
-	joined, disputed := map[uint32]bool{}, map[uint32]bool{}
-	for next := []uint32{cmp.Or(r.ahead, seed.Node)}; len(next) > 0; next = next[1:] {
-		if node := next[0]; !joined[node] {
-			joined[node], next = true, append(next, r.present[node].GetInTouch()...)
-			maps.Copy(disputed, setOf(r.present[node].GetDisputed()))
-		}
-	}
+	joined, disputed := r.sideOf(cmp.Or(r.ahead, seed.Node))
 	for node, summary := range r.present {
 		if !joined[node] && (disputed[node] || node != seed.Node && summary.Version > version) {
 			delete(r.present, node)

@@ -381,13 +381,16 @@ func (r *route) reconnecting(now time.Duration) bool {
 
 // DeadLinks returns the nodes that answer only through another, in order. It leaves out those that have been removed,
 // since no range needs them. They keep their detours, by which they may hear of their removal.
+//
+// It also leaves out the links that are only crowded, which may have a detour too but still carry heartbeats, and those
+// that are reconnecting. Otherwise a restart or the end of a partition would make every leader step down.
 func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
 	now := n.cfg.Runtime.Now()
 	if int64(now) >= n.detoursEnd.Load() {
 		return nil
 	}
 	for _, r := range n.routes.Range {
-		if r := r.(*route); r.detoured(now) && !n.cfg.Removed(r.node) {
+		if r := r.(*route); r.detoured(now) && !n.cfg.Removed(r.node) && n.isDead(r, now) {
 			nodes = append(nodes, r.node)
 		}
 	}
@@ -395,11 +398,9 @@ func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
 	return nodes
 }
 
-// HasDeadLink leaves out the links that are only crowded. Those may have a detour too, but they still carry heartbeats.
-// It also leaves out those that are reconnecting, or the end of a partition would make every leader step down.
-func (n *Network) HasDeadLink() bool {
-	return slices.ContainsFunc(n.DeadLinks(), func(node keyspace.NodeID) bool {
-		r := n.route(node)
-		return r.severed.Load() || !n.neighbours.All()[node].Live && !r.reconnecting(n.cfg.Runtime.Now())
-	})
+func (n *Network) isDead(r *route, now time.Duration) bool {
+	return r.severed.Load() || !n.neighbours.All()[r.node].Live && !r.reconnecting(now)
 }
+
+// HasDeadLink reports whether there are DeadLinks.
+func (n *Network) HasDeadLink() bool { return len(n.DeadLinks()) > 0 }

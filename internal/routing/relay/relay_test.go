@@ -95,7 +95,7 @@ func TestANodeThatReturnsHasTimeToReconnect(t *testing.T) {
 			for range d / pingPeriod {
 				w.now += pingPeriod
 				first.Send(3, peer.Request, nil)
-				dead = dead || first.HasDeadLink()
+				dead = dead || first.HasDeadLink() || len(first.DeadLinks()) > 0 // which larch status shows
 			}
 			return dead
 		}

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"iter"
+	"maps"
 	"log/slog"
 	"slices"
 	"sync"
@@ -78,20 +80,39 @@ func (m *Member) AwaitsAnswerFrom(node keyspace.NodeID) bool {
 	return slices.ContainsFunc(m.Host.Replicas(), func(s host.Status) bool { return slices.Contains(s.Waiting, node) })
 }
 
-// CutOff reports whether this node and the neighbours that it hears are no majority among them all.
-// Those that the cluster has given up do not count.
+// CutOff reports whether this node hears no majority in most of its copysets. To count its neighbours would not do,
+// since a region can have most of the nodes and no range's majority. A node that shares no copyset does count them.
 func (m *Member) CutOff() bool {
-	heard := 0
-	for id, n := range m.Liveness.All() {
-		if n.Live && n.Boot != 0 && m.belongs(id) {
-			heard++
+	sets, lacking := 0, 0
+	for _, set := range m.Directory.Fleet().Copysets {
+		if len(set) > 1 && slices.Contains(set, m.Node) {
+			if sets++; m.hearsMinorityOf(slices.Values(set)) {
+				lacking++
+			}
 		}
 	}
-	awaited := slices.DeleteFunc(m.Silent(), func(id keyspace.NodeID) bool {
-		n, _ := m.Directory.Fleet().Node(id)
-		return n.Gone
-	})
-	return len(awaited) > heard
+	if sets == 0 {
+		return m.hearsMinorityOf(maps.Keys(m.Liveness.All()))
+	}
+	return 2*lacking > sets
+}
+
+// hearsMinorityOf reports whether more of some neighbours are silent than heard, so that the rest are no majority
+// even with this node. Those that the cluster has given up do not count.
+func (m *Member) hearsMinorityOf(nodes iter.Seq[keyspace.NodeID]) bool {
+	fleet, neighbours := m.Directory.Fleet(), m.Liveness.All()
+	heard, awaited := 0, 0
+	for id := range nodes {
+		entry, _ := fleet.Node(id)
+		switch n, isNeighbour := neighbours[id]; {
+		case !isNeighbour || !m.belongs(id):
+		case n.Live && n.Boot != 0:
+			heard++
+		case !entry.Gone:
+			awaited++
+		}
+	}
+	return awaited > heard
 }
 
 // CutOffFromDirectory reports whether the directory may be taking writes of which this node does not hear.
@@ -99,5 +120,5 @@ func (m *Member) CutOff() bool {
 func (m *Member) CutOffFromDirectory() bool {
 	silent, d := m.Silent(), m.Directory.Range(keyspace.DirectoryRange)
 	isHeard := func(voter keyspace.Member) bool { return !slices.Contains(silent, voter.Node) }
-	return len(silent) > 0 && (d == nil || !d.HasQuorum(isHeard) || m.CutOff())
+	return len(silent) > 0 && (d == nil || !d.HasQuorum(isHeard) || m.hearsMinorityOf(maps.Keys(m.Liveness.All())))
 }

@@ -68,7 +68,7 @@ func linkCheck(m *core.Member) problem.Check {
 func cutOffCheck(m *core.Member) problem.Check {
 	return problem.Check{
 		Kind:    "cut-off",
-		Why:     "most of the nodes that this one works with cannot be heard, so it refuses the commands that need them",
+		Why:     "too few of the nodes that this one works with can be heard for a majority, so it refuses the commands that need them",
 		Advice:  "start them if they are down; otherwise check this node's firewall and routes, and send its clients to another",
 		Lasting: 3 * time.Second,
 		Present: m.CutOff,
