@@ -45,6 +45,16 @@ is now asked, and the nearest distant one beside it, in case that has stopped. W
 - A revocation could be logged in every range, and checked when entries are applied. It would then fail whenever any range is down, which promises less.
 - A voucher's word could last for a second. That trusts a clock, and a suspended machine's does not show the suspension.
 
+We looked again, since three nodes in three regions is the commonest shape. These are arguments, and none was built.
+
+| Design | Why it was not taken |
+|---|---|
+| Followers refuse an entry whose token they know to be revoked | The leader has it durably all the same, and its longer log can win the next election. After a crash it cannot tell an entry that was refused from one that a follower, since dead, took and committed before the revocation. It must keep the second, and must not commit the first. |
+| A voucher's word lasts for the leader's term, and `token revoke` makes sure that each range of an unconfirmed node has committed in a later one | That is safe without clocks. But with one node silent, `revoke` would fail while any of its ranges has no leader, where it now succeeds. That promises less. |
+| The leader sends an entry first, and writes it to its own log only once a follower has vouched for it and taken it | **This promises no less**, since no disk then has an entry that nobody has vouched for. It would take one round trip and the leader's sync. But a refusal makes the leader forget its log's tail, so it must restart the replica in a new term, which interrupts the range's other callers. A follower that hears of a revocation first would cause that at any revocation under traffic. And tokens would ride in every append, on raft's path and the fast one, and be held back from the log's shared rounds. |
+
+The last is the one to build, if a second node in each region, or a certificate in place of the token, is too dear.
+
 ## Lost packets
 
 This machine's kernel has no netem, and a relay hides TCP's losses. So the simulator models them. A dropped message holds up its lane for one or two round trips, and for 200 ms and a round trip more if it is

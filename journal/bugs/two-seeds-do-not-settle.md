@@ -35,6 +35,9 @@ It now forgets them as the operator empties the last folder that has them. That 
 Seed 84002651 of `1b15e70e` is [a brief clone that divides two nodes](brief-clone-divides-two-nodes.md), and then a crawling disk on the third.
 Seed 85003076 has two faults at once, like 79010161: one node's disk crawls while another finds a damaged page.
 Seeds 85003125 and 85004490 were [a node that neither build would start](upgrade-strands-a-node.md).
+Seed 780 of `8eb729e7` is the simulator's mistake. A node had lent its mark, all addresses had changed, and it was started with the old build. It waited 30 s for its keeper, was refused, and waited 30 s again with the new build.
+A real node refuses a wrong build before it asks, and now the simulator's does too: see the scenario `upgrade-old-build-awaits-no-keeper` and `TestAWrongBuildIsRefusedBeforeItAsksForTheMark`.
+The one wait stays, since a node that hears nobody cannot tell moved keepers from a network that is not up yet.
 
 A run that did not settle used to skip the check of its history, which could have hidden a loss. It is now checked, with the requests that were under way as of unknown outcome.
 The test is `TestTheHistoryOfARunThatDoesNotSettleIsJudged`.

@@ -213,9 +213,18 @@ func (r *Run) freeze(before *census, silent []keyspace.NodeID) (Survey, error) {
 	if err != nil {
 		return Survey{}, err
 	}
-	return r.await(nodesOf(before.reports), func(now *Report) bool {
-		return now.Frozen() && !now.Running && now.Freeze != before.report(now.ID).Freeze
+	// A node that has taken the order gives no report until it has stopped, so one without a freeze has been thawed.
+	isThawed := func(now *Report) bool {
+		was := before.report(now.ID)
+		return was != nil && was.Addr == now.Addr && !now.Frozen()
+	}
+	s, err := r.await(nodesOf(before.reports), func(now *Report) bool {
+		return isThawed(now) || now.Frozen() && !now.Running && now.Freeze != before.report(now.ID).Freeze
 	})
+	if i := slices.IndexFunc(s.Reports, isThawed); i >= 0 {
+		return s, fmt.Errorf("n%d has been thawed meanwhile, as by larch recover --cancel", s.Reports[i].ID)
+	}
+	return s, err
 }
 
 // prepare freezes the nodes of a confirmed proposal, and has each save the plan that counts. It returns the proposal

@@ -1,12 +1,10 @@
 package recovery
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 // thawedAtOnce is a Cluster whose one node takes the order to freeze, and has been thawed by the next survey.
@@ -32,9 +30,7 @@ func TestARunEndsWhenItsNodesAreThawed(t *testing.T) {
 	if _, err := run.freeze(takeCensus(s.Reports, Options{}), nil); err == nil {
 		t.Fatal("a running node was taken for a frozen one")
 	}
-	var shown error
 	if waited := c.now.Sub(began); waited > reportPatience {
-		shown = fmt.Errorf("the run waited %v for a node that had been thawed", waited)
+		t.Errorf("the run waited %v for a node that had been thawed", waited)
 	}
-	knownissue.Expect(t, "cancelled-restore-waits", shown)
 }

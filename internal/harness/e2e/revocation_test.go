@@ -19,6 +19,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/ops/adminclient"
@@ -388,6 +389,58 @@ func TestRecoverKeepsTokensOnTheOperatorsWord(t *testing.T) {
 	c.verb("recover --dry-run "+briefSilence+" --certs "+c.node).prints("Revoked: every token", "--keep-tokens")
 	c.verb("recover --yes --keep-tokens " + briefSilence + " --certs " + c.node).prints("Recovered")
 	c.awaitAnswer(kept, "+OK")
+}
+
+// acceptance returns an error if a token is accepted, once the second node has come to a decision about it.
+func (c secureCluster) acceptance(token string) (accepted error) {
+	eventually(c.t, func() error {
+		got := c.offer(token)
+		if got == "+OK" {
+			accepted = errors.New("the revoked token is accepted")
+		} else if !strings.Contains(got, "NOAUTH") {
+			return errors.New(got)
+		}
+		return nil
+	})
+	return accepted
+}
+
+func TestKnownIssueAFalseKeepTokensRevivesARevokedToken(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	survivor, stolen := c.Node(1), c.token("stolen --role admin")
+	c.verb("verify --certs " + c.admin).prints()
+	survivor.Kill()
+	c.verb("token revoke stolen --certs " + c.admin).prints("Revoked")
+	c.Node(0).Kill()
+	c.Node(2).Kill()
+	must(t, survivor.Spawn())
+	c.awaitAnswer(stolen, "TRYAGAIN -TRYAGAIN")
+	c.verb("recover --yes --keep-tokens " + briefSilence + " --certs " + c.node).prints("Recovered")
+	knownissue.Expect(t, "recover-revives-revoked-token", c.acceptance(stolen))
+}
+
+func TestKnownIssueAFalseWipedLeavesARevokedTokenWorking(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	stolen := c.token("stolen --role admin")
+	c.verb("verify --certs " + c.admin).prints()
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	c.verb("recover --yes --keep-tokens " + briefSilence + " --certs " + c.node).prints("Recovered")
+	for range 2 {
+		_, err := c.Add(bounded(t))
+		must(t, err)
+	}
+	for _, node := range []string{"n2", "n3"} {
+		c.verb("node remove " + node + " --certs " + c.admin).prints("is removed")
+	}
+	c.verb("token revoke stolen --wiped --yes --certs " + c.admin).prints("Revoked")
+	for _, n := range c.Nodes() { // or the recovered nodes would freeze the two
+		n.Kill()
+	}
+	must(t, errors.Join(c.Node(1).Spawn(), c.Node(2).Spawn()))
+	knownissue.Expect(t, "majority-behind-a-cut", c.acceptance(stolen))
 }
 
 func TestARevocationFailsWhileNodesThatWereGivenUpMayServe(t *testing.T) {

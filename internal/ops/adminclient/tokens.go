@@ -23,7 +23,7 @@ const (
 
 // ErrUnconfirmed reports a revocation that has been made, but that some nodes may go on without.
 var ErrUnconfirmed = errors.New("the token is revoked on all other nodes; run this again when those are back. " +
-	"If they have been removed or given up for good, wipe their old data folders, and say so with --wiped")
+	"If they have been removed or given up for good, wipe their old data folders or move them away, and say so with --wiped")
 
 // A Leaver is a node that has left the cluster, and may still be running without knowing that.
 type Leaver struct {
