@@ -13,8 +13,8 @@ var _ = register([]bug{
 	{name: "split-lists-no-earlier-sale", edits: []edit{
 		{parting, " || r.SoldAt >= step.soldSince)", ")"},
 	}},
-	{name: "split-trusts-a-member-that-is-behind", unit: "statemachine/apply", edits: []edit{
-		{parting, " && cmd.Matched >= p.Since", ""},
+	{name: "split-passes-over-finished-carts", unit: "statemachine/apply", edits: []edit{
+		{parting, "p.Stage++", "p.Stage = statedb.PartingDone"},
 	}},
 	{name: "split-keeps-a-sale-that-no-key-lists", unit: "statemachine/carts", edits: []edit{
 		{cartLocal, "			v.After.list(v.Write)\n", ""},
@@ -34,6 +34,12 @@ var _ = register([]bug{
 	}},
 	{name: "further-writes-ignore-the-bounds", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/lines.go", " || !m.meta.Range.Contains(key)", ""},
+	}},
+	{name: "sourcing-passes-over-what-the-cart-holds", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/carts/source.go", " && r.Held(l.Keys[0]) == 0", ""},
+	}},
+	{name: "sourcing-in-doubt-passes-over-its-own-sale", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/carts/source.go", " && r.Doubt == (Doubt{})", ""},
 	}},
 	{name: "later-sale-passes-for-the-first", unit: "statemachine/apply", edits: []edit{
 		{cartLine, "r.WasPacked && !r.HasReceipts &&", "r.WasPacked &&"},
