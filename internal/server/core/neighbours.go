@@ -2,8 +2,8 @@ package core
 
 import (
 	"iter"
-	"maps"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
