@@ -62,7 +62,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [Two sound nodes wait beside two on old folders](two-against-two.md)
 - [One bad page on each of two nodes stopped every range](two-bad-pages-stop-cluster.md)
 - [A learner that has crashed waits for the dead node that it is to replace](crashed-learner-delays-repair.md)
-- [A restore that is cancelled from elsewhere waits five minutes](cancelled-restore-waits.md)
 - [In two more seeds the cluster does not settle](two-seeds-do-not-settle.md)
 - [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
 - [After a brief clone, two nodes refuse each other for half a minute](brief-clone-divides-two-nodes.md)
@@ -657,3 +656,6 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [The last release dropped a message that had a new read in it](later-read-is-malformed-to-the-last-release.md)
 - [A recovery from a former member could forget a sale that no split had listed](former-member-forgets-embedded-sale.md)
 - [In a long run, carts expired late every 30 s](surveys-outlast-their-lead.md)
+- [A recovered node was advised to start on an empty folder, though it had the only copy of some writes](advice-destroys-only-copy.md)
+- [With regions, `larch status` blamed the wrong side, and some refusals came late or misled](regions-mislead.md)
+- [A restore that was cancelled from elsewhere waited five minutes](cancelled-restore-waits.md)
