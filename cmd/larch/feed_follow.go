@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"golang.org/x/sys/unix"
 
 	"github.com/larchkv/larch/client"
@@ -40,6 +41,11 @@ type feedFollowCmd struct {
 	warned bool // of the outage that is under way
 }
 
+// Validate is called by kong. Without its consumer or its file, a follower would seem to work, and lose events.
+func (c *feedFollowCmd) Validate(line *kong.Context) error {
+	return refuseEmpty(line, "exec", "cursor-file")
+}
+
 func (c *feedFollowCmd) Run(ctx context.Context) error {
 	if c.Crosses != nil { // before the file is written
 		if _, err := command.Crosses(*c.Crosses); err != nil {
@@ -47,6 +53,9 @@ func (c *feedFollowCmd) Run(ctx context.Context) error {
 		}
 	}
 	cursor, err := c.savedCursor()
+	if err == nil && cursor != "" && c.Exec == "" && outputEndsWithinALine() {
+		_, err = fmt.Fprintln(stdout) // or the first repeated event would be joined to that line, and be unreadable
+	}
 	if err != nil {
 		return err
 	}
@@ -134,9 +143,7 @@ func (c *feedFollowCmd) deliver(ctx context.Context, events []client.Event) erro
 		return err
 	}
 	if c.Exec != "" {
-		consumer := exec.CommandContext(ctx, "/bin/sh", "-c", c.Exec)
-		consumer.Stdin, consumer.Stdout, consumer.Stderr = bytes.NewReader(lines), os.Stdout, os.Stderr
-		if err := consumer.Run(); err != nil {
+		if err := c.runConsumer(ctx, lines); err != nil {
 			return fmt.Errorf("the command of --exec failed, so the cursor stays before its events: %w", err)
 		}
 		return nil
@@ -145,6 +152,21 @@ func (c *feedFollowCmd) deliver(ctx context.Context, events []client.Event) erro
 		return err
 	}
 	return awaitOutput(ctx)
+}
+
+// runConsumer runs the command of --exec on some lines. Its exit status alone says whether they were delivered.
+func (c *feedFollowCmd) runConsumer(ctx context.Context, lines []byte) error {
+	consumer := exec.CommandContext(ctx, "/bin/sh", "-c", c.Exec)
+	consumer.Stdout, consumer.Stderr = os.Stdout, os.Stderr
+	input, err := consumer.StdinPipe()
+	if err != nil {
+		return err
+	}
+	go func() { // Run closes the pipe as it returns, which ends a write that nobody reads
+		_ = writeLines(input, lines)
+		input.Close()
+	}()
+	return consumer.Run()
 }
 
 // linesOf returns a line for each event.
@@ -202,4 +224,21 @@ func awaitOutput(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// outputEndsWithinALine reports whether standard output is a file whose last line is cut short, as a power cut can
+// leave it. A file that cannot be read is taken to be whole.
+func outputEndsWithinALine() bool {
+	output, err := os.Stdout.Stat()
+	if err != nil || !output.Mode().IsRegular() || output.Size() == 0 {
+		return false
+	}
+	file, err := os.Open("/dev/stdout") // standard output itself may be open only for writing
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var last [1]byte
+	_, err = file.ReadAt(last[:], output.Size()-1)
+	return err == nil && last[0] != '\n'
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -39,5 +40,13 @@ func TestNoWriteEndsWithinALine(t *testing.T) {
 	var got pieces
 	if err := writeLines(&got, []byte(strings.Join(want, ""))); err != nil || !slices.Equal(got, want) {
 		t.Errorf("there were %d writes, with error %v", len(got), err)
+	}
+}
+
+func TestAnEmptyWordIsNoConsumerAndNoCursorFile(t *testing.T) {
+	for _, flag := range []string{"--exec", "--cursor-file"} {
+		if _, err := newParser().Parse([]string{"feed", "follow", flag, ""}); !strings.Contains(fmt.Sprint(err), "is empty") {
+			t.Errorf("an empty %s gives %v", flag, err)
+		}
 	}
 }

@@ -206,3 +206,31 @@ func TestFollowGoesOnFromItsFileWhoeverHasFailed(t *testing.T) {
 	})
 	c.verb(verb).fails("remove " + file)
 }
+
+func TestNoCrashOfAFollowerSpoilsALine(t *testing.T) {
+	t.Parallel()
+	c, dir := start(t, devcluster.Config{Nodes: 1}), t.TempDir()
+	file, delivered, ended := filepath.Join(dir, "cursor"), filepath.Join(dir, "delivered"), filepath.Join(dir, "ended")
+	must(t, os.WriteFile(file, []byte(c.send("FEED.START", "", "")), 0o600))
+	adjustment := []any{"STOCK.ADJUST", "delivery"} // its events come in one batch, which no pipe can hold
+	for i := range client.MaxCartLines {
+		adjustment = append(adjustment, fmt.Sprintf("%0700d", i), 1)
+	}
+	c.send(adjustment...)
+	const event = `\{"key":"\d+",[^{\n]*\}\n`
+
+	killer := fmt.Sprintf("dd bs=1 count=1 > %s; kill -9 $PPID; cat >> %[1]s; echo yes > %s", delivered, ended)
+	c.followFeed(os.Stdout, "--json", "--cursor-file", file, "--exec", killer)
+	shows(t, contentOf(ended), "yes")
+	if got := contentOf(delivered)(); !strings.HasSuffix(got, "}\n") {
+		t.Errorf("the input of a consumer whose follower was killed ends in %q", got[max(0, len(got)-40):])
+	}
+
+	// A power cut can leave any part of what was not synced.
+	must(t, os.WriteFile(delivered, []byte(`{"key":"00`), 0o600))
+	output, err := os.OpenFile(delivered, os.O_WRONLY|os.O_APPEND, 0)
+	must(t, err)
+	defer output.Close()
+	c.followFeed(output, "--json", "--cursor-file", file)
+	shows(t, contentOf(delivered), `^\{"key":"00\n`+event)
+}
