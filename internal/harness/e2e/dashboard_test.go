@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,18 +15,25 @@ import (
 	"github.com/prometheus/common/model"
 )
 
-// dashboardQueries returns the PromQL of every panel.
-func dashboardQueries(t *testing.T) (queries []string) {
+type panel struct {
+	Type, Title string
+	Targets     []struct {
+		Expr    string
+		Instant bool
+	}
+}
+
+func dashboardPanels(t *testing.T) []panel {
 	text, err := os.ReadFile(deploy + "grafana.json")
 	must(t, err)
-	var dashboard struct {
-		Panels []struct {
-			Type, Title string
-			Targets     []struct{ Expr string }
-		}
-	}
+	var dashboard struct{ Panels []panel }
 	must(t, json.Unmarshal(text, &dashboard))
-	for _, panel := range dashboard.Panels {
+	return dashboard.Panels
+}
+
+// dashboardQueries returns the PromQL of every panel.
+func dashboardQueries(t *testing.T) (queries []string) {
+	for _, panel := range dashboardPanels(t) {
 		if len(panel.Targets) == 0 && panel.Type != "row" {
 			t.Errorf("%s shows nothing", panel.Title)
 		}
@@ -107,4 +115,36 @@ func TestPrometheusAcceptsTheDashboardsQueries(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "rules.yml") // JSON is YAML too
 	must(t, os.WriteFile(file, text, 0o600))
 	tool(t, "", "promtool", "check", "rules", "--lint=none", file)
+}
+
+func TestTheDashboardsTilesShowThePresent(t *testing.T) {
+	t.Parallel()
+	queries := map[string]string{}
+	for _, panel := range dashboardPanels(t) {
+		if panel.Type != "stat" {
+			continue
+		}
+		if !panel.Targets[0].Instant {
+			t.Errorf("%s asks for a span of time, so it would go on showing the last value of nodes that are dead", panel.Title)
+		}
+		queries[panel.Title] = strings.ReplaceAll(panel.Targets[0].Expr, "$instance", ".*")
+	}
+	// Node b has just started, and both die after the first minute.
+	text := fmt.Sprintf(`
+tests:
+  - input_series:
+      - {series: 'larch_ready{job="larch", instance="a"}', values: 1 stale}
+      - {series: 'larch_leaders{job="larch", instance="a"}', values: 9 stale}
+      - {series: 'larch_leaders{job="larch", instance="b"}', values: 0 stale}
+      - {series: 'larch_history_kept_seconds{job="larch", instance="a"}', values: 3600 stale}
+      - {series: 'larch_history_kept_seconds{job="larch", instance="b"}', values: 0 stale}
+    interval: 1m
+    promql_expr_test:
+      - {expr: %[1]q, eval_time: 0m, exp_samples: [{value: 1}]}
+      - {expr: %[1]q, eval_time: 2m, exp_samples: [{value: 0}]}
+      - {expr: %[2]q, eval_time: 0m, exp_samples: [{value: 3600}]}
+`, queries["Nodes ready"], queries["History kept"])
+	file := filepath.Join(t.TempDir(), "tiles.yml")
+	must(t, os.WriteFile(file, []byte(text), 0o600))
+	tool(t, "", "promtool", "test", "rules", file)
 }
