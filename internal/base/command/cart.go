@@ -138,7 +138,7 @@ func exceedsQuantity(a, b int64) bool {
 func (c *Command) validateCart(name string) error {
 	versioned := c.Op.HasLines() && c.Op != StockAdjust || c.Op == CartSource
 	switch {
-	case len(name) > MaxCartNameBytes:
+	case name == "" || len(name) > MaxCartNameBytes:
 		return fmt.Errorf("the name of a cart or an adjustment must be 1 to %d bytes long, not %d",
 			MaxCartNameBytes, len(name))
 	case versioned && c.N < 1:

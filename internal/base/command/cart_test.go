@@ -51,3 +51,11 @@ func TestALaterReadIsEncodedLikeAWrite(t *testing.T) {
 		t.Errorf("a CartScan is encoded as %x, and a write as %x", read, write)
 	}
 }
+
+func TestAnEmptyNameIsNotCalledAKey(t *testing.T) {
+	for _, op := range []Op{CartGet, CartSource, StockAdjust} {
+		if err := new(Command{Op: op}).Validate(""); err == nil || !strings.Contains(err.Error(), "the name of a cart") {
+			t.Errorf("operation %d gives %v", op, err)
+		}
+	}
+}

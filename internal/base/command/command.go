@@ -175,7 +175,8 @@ func (c *Command) Fits(bytes int) bool { return c.M <= 0 || int64(bytes) <= c.M 
 
 // Validate says what is wrong with c as a command on key, in words for the caller.
 func (c *Command) Validate(key string) error {
-	if len(key) > MaxKeyBytes+1 || !c.Op.Spans() && (key == "" || len(key) > MaxKeyBytes) {
+	isBadKey := len(key) > MaxKeyBytes+1 || !c.Op.Spans() && (key == "" || len(key) > MaxKeyBytes)
+	if isBadKey && !c.Op.Cart() { // validateCart judges a cart's name
 		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", MaxKeyBytes, len(key))
 	}
 	if len(c.Value) > MaxValueBytes || len(c.Expect) > MaxValueBytes {
@@ -271,10 +272,22 @@ func (c *Command) validateArguments(key string) error {
 			return validateMend(key, c.Value)
 		}
 		if !c.Op.Internal() {
-			return fmt.Errorf("unknown operation %d: the client may be newer than this node", c.Op)
+			return fmt.Errorf("%s %d: the client may be newer than this node", unknownOp, c.Op)
 		}
 	}
 	return nil
+}
+
+// unknownOp begins every release's refusal of an op that it lacks.
+const unknownOp = "unknown operation"
+
+// ExplainInvalid returns what to tell the caller of a command that this build finds valid, given the reason for which a
+// leader has found it Invalid. A leader that lacks CartScan finds fault with an empty start before it looks at the op.
+func (c *Command) ExplainInvalid(reason string) string {
+	if strings.HasPrefix(reason, unknownOp) || c.Op == CartScan {
+		return "the leader of its range runs an earlier release, which lacks this command; finish the upgrade first"
+	}
+	return reason
 }
 
 // validateTTL names the unit, since a ttl that is too long was most likely given in nanoseconds.

@@ -55,9 +55,24 @@ func parseSourceLine(
 		return l, nil, fmt.Errorf("the words must be %s", SourceLineUsage)
 	case count < 1:
 		return l, nil, fmt.Errorf("the count of keys after FROM must be at least 1, not %d", count)
-	case count > int64(len(words)):
+	}
+	// A count that is too high could take a whole line for keys, and the cart would then lack that line.
+	for i := range min(count, int64(len(words))) {
+		if beginsSourceLine(words[i:]) {
+			return l, nil, fmt.Errorf("the count of keys after FROM is %d, but the next line begins after %d", count, i)
+		}
+	}
+	if count > int64(len(words)) {
 		return l, nil, fmt.Errorf("the count of keys after FROM is %d, but the command has only %d more", count, len(words))
 	}
 	l.Keys = words[:count]
 	return l, words[count:], nil
+}
+
+// beginsSourceLine reports whether the first three words are those of a line.
+func beginsSourceLine(words []string) bool {
+	if len(words) < 3 || !strings.EqualFold(words[0], "LINE") {
+		return false
+	}
+	return strings.EqualFold(words[2], "MIN") || strings.EqualFold(words[2], "KEEP") || strings.EqualFold(words[2], "FROM")
 }

@@ -23,6 +23,9 @@ const RecordPrefix = "token/"
 // A token reads larch.NAME.SECRET. The fixed start lets scanners find one that has leaked.
 const tokenPrefix = "larch."
 
+// LooksLikeToken reports whether a text begins as a token does, and so must not be quoted.
+func LooksLikeToken(text string) bool { return strings.HasPrefix(text, tokenPrefix) }
+
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
 
 // Validate says why there can be no token of that name and grant, if there cannot.

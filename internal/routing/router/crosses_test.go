@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,6 +48,32 @@ func TestAFilterHoldsThoughTheLeaderIgnoresIt(t *testing.T) {
 		}
 		if want := []int64{5, 6, 10, 11}; !slices.Equal(times, want) {
 			t.Errorf("%d at a time, the events are those of %v, not %v", limit, times, want)
+		}
+	}
+}
+
+func TestALeaderOfTheLastReleaseIsNamedAsTheCauseOfItsRefusal(t *testing.T) {
+	list, source := command.Command{Op: command.CartScan, N: 1}, command.Command{Op: command.CartSource, N: 1, M: 1}
+	const oldLeader = "the leader of its range runs an earlier release"
+	for _, c := range []struct {
+		key          string
+		command      command.Command
+		reason, want string
+	}{
+		{"a", list, "unknown operation 97: the client may be newer than this node", oldLeader},
+		{"", list, "a key must be 1 to 1024 bytes long, not 0", oldLeader},
+		{"a", source, "unknown operation 71: the client may be newer than this node", oldLeader},
+		{"a", source, "sourcing needs format 11", "sourcing needs format 11"},
+	} {
+		w := newWorld(router.Config{}, func(_ keyspace.NodeID, call *command.Call) {
+			call.Reason = c.reason
+			call.Finish(command.Invalid)
+		})
+		o := w.call(c.key, c.command.Op)
+		o.Commands[0] = c.command
+		w.Submit([]*command.Call{&o.Call})
+		if o.want(t, command.Invalid); !strings.Contains(o.Reason, c.want) {
+			t.Errorf("after %q, the caller is told %q", c.reason, o.Reason)
 		}
 	}
 }

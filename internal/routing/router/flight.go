@@ -375,7 +375,9 @@ func (r *Router) judge(w *work, f *Flight, a *attempt) {
 	case command.Unauthenticated:
 		r.judgeDenied(w, f, a)
 	case command.Invalid, command.Forbidden:
-		f.refusal = outcomeOf(a)
+		if f.refusal = outcomeOf(a); a.Status == command.Invalid {
+			f.refusal.reason = f.call.Commands[0].ExplainInvalid(a.Reason)
+		}
 		r.giveUp(w, f)
 	case command.Overloaded, command.DiskFull:
 		f.refusal = outcomeOf(a)

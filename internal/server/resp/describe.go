@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/redcon"
 
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/sys/resident"
 )
 
@@ -135,6 +136,9 @@ func (c *conn) cluster([]string) ([]byte, error) {
 
 // unknownCommand words the refusal of a command that Larch lacks, and names what takes its place.
 func unknownCommand(name string) string {
+	if auth.LooksLikeToken(name) { // programs log their errors
+		return "ERR unknown command, which looks like a token; send that with AUTH"
+	}
 	advice := "COMMAND lists those that Larch has"
 	switch strings.ToUpper(name[:min(len(name), longestVerb)]) {
 	case "SCAN", "KEYS":

@@ -26,7 +26,7 @@ type feedRead struct {
 	restBytes int       // of the task's bytes, those that are not for a reply
 }
 
-// parseNumbers reads pairs of an option's name and a number. Each must be one of those given.
+// parseNumbers reads pairs of an option's name and a number. Each must be one of those given, and come once.
 func parseNumbers(options []string, into map[string]*int64) (err error) {
 	for ; len(options) > 0 && err == nil; options = options[2:] {
 		name := strings.ToUpper(options[0][:min(len(options[0]), longestVerb)])
@@ -34,6 +34,7 @@ func parseNumbers(options []string, into map[string]*int64) (err error) {
 			return errSyntax
 		}
 		*into[name], err = integer(options[1], name)
+		delete(into, name)
 	}
 	return err
 }

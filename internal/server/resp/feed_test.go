@@ -21,3 +21,13 @@ func TestAnUrgentWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadOfTheFeedRefusesASecondLevel(t *testing.T) {
+	cursor := command.Cursor{Sweep: command.Sweep{From: 1}}.String()
+	if err := parseFeedRead(new(task), []string{cursor, "CROSSES", "0"}); err != nil {
+		t.Fatal(err)
+	}
+	if err := parseFeedRead(new(task), []string{cursor, "CROSSES", "0", "crosses", "5"}); err == nil {
+		t.Error("a read with two levels is accepted, and would miss the events of one")
+	}
+}

@@ -29,6 +29,9 @@ func TestMalformedSourcingIsToldWhatToMend(t *testing.T) {
 		"LINE 1 FROM -1 a":                   "must be at least 1, not -1",
 		"LINE 1 FROM 3 a b":                  "is 3, but the command has only 2 more",
 		"LINE 1 FROM 1 a b":                  "line 1 has more keys than the count after its FROM",
+		"LINE 1 FROM 2 a LINE 1 FROM 1 b":    "is 2, but the next line begins after 1",
+		"LINE 1 FROM 6 a LINE 1 FROM 1 b":    "is 6, but the next line begins after 1",
+		"LINE 1 FROM 9 a line 1 MIN 0":       "is 9, but the next line begins after 1",
 		"LINE 1 FROM 257" + tooMany:          "at most 256 keys in all",
 	} {
 		var task task
@@ -39,5 +42,11 @@ func TestMalformedSourcingIsToldWhatToMend(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%.50s: got %v, want %s", words, err, want)
 		}
+	}
+}
+
+func TestAKeyMayBeNamedLikeAKeyword(t *testing.T) {
+	if err := parseSource(new(task), strings.Fields("cart 1 1000 LINE 1 FROM 4 line 2 b from")); err != nil {
+		t.Error(err)
 	}
 }

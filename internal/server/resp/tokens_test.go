@@ -148,3 +148,13 @@ func TestASecondNodeVouchesForAuthAndIsAskedOfEachCommand(t *testing.T) {
 		f.finish(call)
 	}
 }
+
+func TestATokenThatIsSentAsACommandIsNotQuoted(t *testing.T) {
+	token, _, err := auth.Issue("a", auth.Grant{Role: auth.Admin})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if reply := unknownCommand(token); strings.Contains(reply, token[:12]) || !strings.Contains(reply, "AUTH") {
+		t.Errorf("the reply is %s", reply)
+	}
+}
