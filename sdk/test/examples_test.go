@@ -55,7 +55,8 @@ func TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges(t *testing.T) {
 		must(t, goClient.Set(t.Context(), fmt.Sprint("page", i), page))
 	}
 	must(t, goClient.StockSet(t.Context(), "s1/teapot", 7, "count"))
-	must(t, goClient.StockSet(t.Context(), "s2/teapot", 3, "count"))
+	must(t, goClient.StockSet(t.Context(), "s2/teapot", 2, "count"))
+	must(t, goClient.StockSet(t.Context(), "teapot", 1, "count")) // a key need not have a store
 	startMirror := func() (kill func()) {
 		mirror := python(t, "examples/python/mirror.py", c.Node(0).Resp, file)
 		must(t, mirror.Start())
@@ -76,11 +77,11 @@ func TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges(t *testing.T) {
 			return nil
 		})
 	}
-	awaitRows("counts", "('s1/teapot', 7, 0) ('s2/teapot', 3, 0)")
+	awaitRows("counts", "('s1/teapot', 7, 0) ('s2/teapot', 2, 0) ('teapot', 1, 0)")
 	awaitRows("totals", "('teapot', 10, 0)")
 	must(t, goClient.StockSet(t.Context(), "s1/cup", 2, "count"))
 	must(t, goClient.StockDelete(t.Context(), "s1/teapot", "discontinued"))
-	awaitRows("counts", "('s1/cup', 2, 0) ('s2/teapot', 3, 0)")
+	awaitRows("counts", "('s1/cup', 2, 0) ('s2/teapot', 2, 0) ('teapot', 1, 0)")
 	awaitRows("totals", "('cup', 2, 0) ('teapot', 3, 0)")
 
 	kill()

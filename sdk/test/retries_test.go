@@ -187,6 +187,20 @@ func TestCancelledCallsDoNotHideAFrozenNode(t *testing.T) {
 	})
 }
 
+// The timeout is below the silence after which any node counts as frozen. A starved client may find no time for its
+// second attempt, so new clients try until one has.
+func TestAShortTimeoutLeavesTimeForASecondNode(t *testing.T) {
+	eachForm(t, func(t *testing.T, f form) {
+		eventually(t, func() error {
+			nodes := startScripted(t, 2, inTurn(freeze, ":1"))
+			if o := f.start(t, settings{Addresses: nodes.addresses, TimeoutMs: shortMs}).do(add); o.code() != "OK" {
+				return fmt.Errorf("a call to a frozen node ends with %v", o)
+			}
+			return nil
+		})
+	})
+}
+
 func TestAFrozenNodeIsLeftForGood(t *testing.T) {
 	eachForm(t, func(t *testing.T, f form) {
 		nodes := startScripted(t, 3, inTurn(freeze, ":1"))

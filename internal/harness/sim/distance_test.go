@@ -40,7 +40,9 @@ func newContinent(t *testing.T, seed uint64, nodes int) *continent {
 			return leader == c.home(store)
 		})
 	}
-	c.trade(5, time.Second, command.StockAdd) // so that the clients know the ranges, and then their leaders
+	// A client may spend one command on learning a range, and one on learning its leader. No later one is excused.
+	c.trade(1, time.Second, command.StockAdd)
+	c.trade(1, time.Second, command.StockAdd)
 	c.Run(2 * time.Second)
 	return c
 }
