@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -19,7 +20,7 @@ import (
 type cartState struct {
 	state             string // "nil" until the cart exists
 	version, tried    int64
-	inForce           string // the command that made the version, or the commit
+	inForce, grant    string // the command that made the version, or the commit; and the reply to the former
 	lastTried, answer string // the command that spent the highest version, and its reply
 	lines             string
 	sales             string        // the part sales that were made, each between two bars
@@ -28,8 +29,8 @@ type cartState struct {
 	seq               int           // the latest place in the cart's one pipeline that has taken effect
 }
 
-// run returns the reply to a write, and changes the state. short says whether a new version finds too little stock.
-func (s *cartState) run(o *Op, short bool) string {
+// run returns the reply to a write, and changes the state. outcome is what the stock answers to a new version.
+func (s *cartState) run(o *Op, outcome string) string {
 	switch ended := s.state != "nil" && s.state != "OPEN"; {
 	case strings.Contains(s.sales, "|"+o.summed()+"|"):
 		return "OK"
@@ -51,7 +52,7 @@ func (s *cartState) run(o *Op, short bool) string {
 		return "NOHOLD"
 	case strings.Contains(s.early, "|"+o.summed()+" MISMATCH|"):
 		return "MISMATCH"
-	case s.state == "nil" && !o.is("CART.RESERVE"), o.is("CART.EXTEND") && s.version == 0:
+	case s.state == "nil" && !o.reserves(), o.is("CART.EXTEND") && s.version == 0:
 		return "NOHOLD"
 	case o.is("CART.EXTEND"):
 		s.safeUntil = max(s.safeUntil, o.Call+o.ttl())
@@ -59,7 +60,7 @@ func (s *cartState) run(o *Op, short bool) string {
 	case o.is("CART.COMMIT"):
 		return s.commit(o)
 	}
-	return s.change(o, short)
+	return s.change(o, outcome)
 }
 
 // cameEarly reports whether a command that has run was a sale that overtook its reserve.
@@ -81,35 +82,50 @@ func (s *cartState) commit(o *Op) string {
 }
 
 // change runs a reserve or a part sale.
-func (s *cartState) change(o *Op, short bool) string {
+func (s *cartState) change(o *Op, outcome string) string {
 	version, held := num(o.Words[2]), s.held()
 	switch {
 	case o.summed() == s.lastTried:
 		return s.answer
 	case o.summed() == s.inForce:
-		return "OK"
+		return s.grant
 	case version == s.tried, version == s.version:
 		return "CONFLICT"
 	case version < s.tried:
 		return "MISMATCH"
 	}
-	s.state, s.tried, s.lastTried, s.answer = "OPEN", version, o.summed(), "OK"
+	s.state, s.tried, s.lastTried, s.answer = "OPEN", version, o.summed(), outcome
 	switch {
-	case o.is("CART.RESERVE") && short:
-		s.answer = "INSUFFICIENT"
-	case o.is("CART.RESERVE"):
-		held, s.safeUntil = o.basket(), max(s.safeUntil, o.Call+millis(o.Words[3]))
+	case !isGrant(outcome):
+	case o.reserves():
+		if held, s.safeUntil = o.basket(), max(s.safeUntil, o.Call+millis(o.Words[3])); o.is("CART.SOURCE") {
+			held = allocationOf(outcome)
+		}
 	case !held.covers(o.basket()):
 		s.answer = "MISMATCH"
 	default:
 		held.add(o.basket(), -1)
 		s.sales += "|" + o.summed() + "|"
 	}
-	if s.answer == "OK" {
-		s.version, s.inForce, s.lines = version, o.summed(), held.String()
+	if isGrant(s.answer) {
+		s.version, s.inForce, s.grant, s.lines = version, o.summed(), s.answer, held.String()
 	}
 	return s.answer
 }
+
+// outcomes returns what the stock may answer to a write, if that is a new version.
+func (s *cartState) outcomes(o *Op) []string {
+	switch {
+	case o.is("CART.SOURCE"):
+		return possibleAnswers(o.sourceLines(), s.held())
+	case o.is("CART.RESERVE") && slices.ContainsFunc(o.linePairs(), scarce):
+		return []string{"OK", "INSUFFICIENT"}
+	}
+	return []string{"OK"}
+}
+
+// listedAs returns what a CART.LIST says of the cart.
+func (s *cartState) listedAs() string { return found(s.state == "OPEN", integer(s.version)) }
 
 // shows reports whether a CART.GET may give this view. A release or an expiry can cut a change short, so the manual
 // does not say whether that one's version counts. checkVersions judges the versions that were acknowledged.
@@ -138,9 +154,18 @@ func (s cartState) after(o *Op, rememberedFrom time.Duration) (states []any) {
 			}
 			continue
 		}
-		for _, short := range []bool{false, slices.ContainsFunc(o.linePairs(), scarce)} {
+		if o.is("LISTED") {
+			if start.listedAs() == o.Reply {
+				if left := o.ttl(); left > 0 { // it is taken at its word
+					start.safeUntil = max(start.safeUntil, o.Call+left)
+				}
+				states = append(states, start)
+			}
+			continue
+		}
+		for _, outcome := range start.outcomes(o) {
 			end := start
-			reply := end.run(o, short)
+			reply := end.run(o, outcome)
 			if reply != o.Reply && o.answered() {
 				continue
 			}
@@ -165,7 +190,7 @@ func scarce(key string) bool { return strings.Contains(key, "scarce") }
 // had no answer may have its effect at any later time.
 func cartFits(ops []*Op, window time.Duration) bool {
 	rememberedFrom := time.Duration(math.MaxInt64)
-	if made := slices.IndexFunc(ops, func(o *Op) bool { return o.is("CART.RESERVE") && o.answered() }); made >= 0 {
+	if made := slices.IndexFunc(ops, func(o *Op) bool { return o.reserves() && o.answered() }); made >= 0 {
 		rememberedFrom = ops[made].Ret - window
 	}
 	var history []porcupine.Operation
@@ -179,7 +204,7 @@ func cartFits(ops []*Op, window time.Duration) bool {
 			attempt.Return, inDoubt[o.summed()] = math.MaxInt64, o.Seq == 0 // it stands for its repeats
 		}
 		history = append(history, attempt)
-		if o.is("CART.RESERVE") && slices.Contains([]string{"COMMITTED", "RELEASED", "EXPIRED"}, o.Reply) {
+		if o.reserves() && slices.Contains([]string{"COMMITTED", "RELEASED", "EXPIRED"}, o.Reply) {
 			granted := *o // the cart may have ended between the grant and the reply
 			granted.Reply, attempt.Input = "UNKNOWN", &granted
 			history = append(history, attempt)
@@ -198,6 +223,8 @@ type Takings struct {
 	Ops   map[string][]*Op  // by cart, transfer or key, in the order of their replies
 	Final map[string]string // each key's three counts, once every ttl has passed and before any cart is touched again
 	Calm  []Span
+
+	Listings []*Listing // in the order of their replies
 }
 
 // receipt is the key to which a transfer, and nothing else, adds one. It shows whether an abandoned one was applied.
@@ -223,12 +250,17 @@ func story(ops []*Op) (text string) {
 	return text
 }
 
+// storyOf is a story that is told only if it is printed.
+type storyOf []*Op
+
+func (ops storyOf) String() string { return story(ops) }
+
 func (r *Record) checkTakings(t *Takings) {
-	want := Basket{}
+	want, listed := Basket{}, r.checkListings(t)
 	for name, ops := range t.Ops {
 		switch {
 		case ops[0].onCart():
-			r.judge("P53 P16 P17 P20 P28 P30", "carts/no-order-fits", cartFits(ops, r.Window), "%s", story(ops))
+			r.checkCart(ops, listed[name])
 			r.checkVersions(ops)
 			r.checkOwnKeys(t, name)
 			want.add(soldBy(ops), -1)
@@ -240,15 +272,33 @@ func (r *Record) checkTakings(t *Takings) {
 			want[name] += r.checkShelf(ops)
 		}
 		for _, o := range ops {
-			if slices.ContainsFunc(t.Calm, func(s Span) bool { return s.From <= o.Call && o.Ret <= s.To }) {
-				r.judge("P40", "carts/refused-in-calm", o.answered() || strings.HasPrefix(o.Via, "hasty"), "%v", o)
-			}
+			r.checkCalm(t, o)
 		}
 	}
 	for key, reply := range t.Final {
 		onHand, held, shortfall, sound := threeCounts(reply)
 		r.judge("P53", "carts/held-for-ever", sound && held == 0, "%s is %s", key, reply)
 		r.judge("P53", "carts/not-conserved", onHand-shortfall == want[key], "%s is %s, not %d", key, reply, want[key])
+	}
+}
+
+// checkCart searches for an order of a cart's commands, and then for one that also explains what listings said of it.
+func (r *Record) checkCart(ops, listed []*Op) {
+	promises := "P53 P16 P17 P20 P28 P30"
+	if slices.ContainsFunc(ops, func(o *Op) bool { return o.is("CART.SOURCE") }) {
+		promises += " P72"
+	}
+	if r.judge(promises, "carts/no-order-fits", cartFits(ops, r.Window), "%s", story(ops)) && listed != nil {
+		all := slices.Concat(ops, listed)
+		slices.SortStableFunc(all, func(a, b *Op) int { return cmp.Compare(a.Ret, b.Ret) })
+		r.judge("P74", "listing/no-order-fits", cartFits(all, r.Window), "%s", storyOf(all))
+	}
+}
+
+// checkCalm requires an answer to a command that lay within a calm.
+func (r *Record) checkCalm(t *Takings, o *Op) {
+	if slices.ContainsFunc(t.Calm, func(s Span) bool { return s.From <= o.Call && o.Ret <= s.To }) {
+		r.judge("P40", "carts/refused-in-calm", o.answered() || strings.HasPrefix(o.Via, "hasty"), "%v", o)
 	}
 }
 
@@ -274,7 +324,7 @@ func (r *Record) checkVersions(ops []*Op) {
 	for _, read := range ops {
 		if read.is("CART.GET") && read.answered() {
 			forgotten := slices.ContainsFunc(ops, func(o *Op) bool {
-				acknowledged := o.is("CART.RESERVE", "CART.SELL") && o.Reply == "OK" && o.Ret < read.Call
+				acknowledged := (o.reserves() || o.is("CART.SELL")) && o.granted() && o.Ret < read.Call
 				return acknowledged && num(o.Words[2]) > viewOf(read.Reply).version
 			})
 			r.judge("P53", "carts/version-went-back", !forgotten, "%s", story(ops))

@@ -42,15 +42,18 @@ final f/3/receipt -> [1 0 0]`
 func takingsOf(text string) *Takings {
 	t := &Takings{Ops: map[string][]*Op{}, Final: map[string]string{}, Calm: []Span{{0, 5 * time.Second}}}
 	for i, line := range strings.Split(strings.TrimSpace(text), "\n") {
-		command, reply, _ := strings.Cut(line, " -> ")
+		command, reply, _ := strings.Cut(line, " ->")
 		o := &Op{Words: strings.Fields(command), Reply: strings.TrimSpace(reply), Call: time.Duration(i) * time.Second}
 		o.Ret = o.Call + time.Millisecond
 		if o.is("|") {
 			o.Words, o.Pipe, o.Seq = o.Words[1:], 1, i
 		}
-		if o.is("final") {
+		switch {
+		case o.is("final"):
 			t.Final[o.Words[1]] = o.Reply
-		} else {
+		case o.is("CART.LIST"):
+			t.Listings = append(t.Listings, listingOf(o))
+		default:
 			t.Ops[o.Words[1]] = append(t.Ops[o.Words[1]], o)
 		}
 	}

@@ -49,6 +49,14 @@ func (b Basket) add(other Basket, times int64) {
 	}
 }
 
+// plus returns a new basket with the sum.
+func (b Basket) plus(other Basket) Basket {
+	sum := Basket{}
+	sum.add(b, 1)
+	sum.add(other, 1)
+	return sum
+}
+
 func (b Basket) covers(other Basket) bool {
 	for key, quantity := range other {
 		if b[key] < quantity {
@@ -59,6 +67,13 @@ func (b Basket) covers(other Basket) bool {
 }
 
 func (o *Op) onCart() bool { return strings.HasPrefix(o.Words[0], "CART.") }
+
+func (o *Op) reserves() bool { return o.is("CART.RESERVE", "CART.SOURCE") }
+
+// granted reports whether a write to a cart has succeeded.
+func (o *Op) granted() bool { return isGrant(o.Reply) }
+
+func isGrant(reply string) bool { return reply == "OK" || strings.HasPrefix(reply, "[") }
 
 // linePairs returns the command's lines as it gave them.
 func (o *Op) linePairs() []string {
@@ -104,7 +119,7 @@ func viewOf(reply string) CartView {
 	return CartView{words[0], num(words[1]), num(words[2]), basketOf(words[3:])}
 }
 
-// redisCarts is redis for commands among which may be a CART.GET.
+// redisCarts is redis for commands among which may be a CART.GET or a CART.SOURCE.
 func (n *Node) redisCarts(commands ...[]string) []*Op {
 	ops, replies := n.redis(never, commands...)
 	for i, o := range ops {
@@ -114,6 +129,12 @@ func (n *Node) redisCarts(commands ...[]string) []*Op {
 				view.lines.add(basketOf(strings.Fields(strings.Trim(flat(line), "[]"))), 1)
 			}
 			o.Reply = view.String()
+		} else if ok && o.is("CART.SOURCE") {
+			var pairs []string
+			for _, line := range list {
+				pairs = append(pairs, strings.Trim(flat(line), "[]"))
+			}
+			o.Reply = fmt.Sprint(pairs)
 		}
 	}
 	return ops
@@ -129,6 +150,17 @@ func cartViaGo(ctx context.Context, c *client.Client, o *Op) string {
 	switch w[0] {
 	case "CART.RESERVE":
 		err = c.CartReserve(ctx, name, num(w[2]), millis(w[3]), lines...)
+	case "CART.SOURCE":
+		var asked []client.SourceLine
+		for _, l := range o.sourceLines() {
+			asked = append(asked, client.SourceLine{Quantity: l.quantity, Min: l.optionalMin(), Keep: l.keep, Keys: l.keys})
+		}
+		lines, err = c.CartSource(ctx, name, num(w[2]), millis(w[3]), asked...)
+		var pairs []any
+		for _, l := range lines {
+			pairs = append(pairs, l.Key, l.Quantity)
+		}
+		reply = fmt.Sprint(pairs)
 	case "CART.EXTEND":
 		err = c.CartExtend(ctx, name, millis(w[2]))
 	case "CART.COMMIT":
@@ -175,6 +207,22 @@ func cartViaGRPC(ctx context.Context, c pb.LarchClient, o *Op) string {
 	case "CART.RESERVE":
 		request := &pb.CartReserveRequest{Cart: name, Version: num(w[2]), TtlMs: num(w[3]), Lines: lines}
 		_, err = c.CartReserve(ctx, request)
+	case "CART.SOURCE":
+		request := &pb.CartSourceRequest{Cart: name, Version: num(w[2]), TtlMs: num(w[3])}
+		for _, l := range o.sourceLines() {
+			line := &pb.SourceLine{Quantity: l.quantity, Min: l.optionalMin(), Keep: l.keep}
+			for _, key := range l.keys {
+				line.Keys = append(line.Keys, []byte(key))
+			}
+			request.Lines = append(request.Lines, line)
+		}
+		var allocation *pb.CartSourceResponse
+		allocation, err = c.CartSource(ctx, request)
+		var pairs []any
+		for _, l := range allocation.GetLines() {
+			pairs = append(pairs, string(l.Key), l.Quantity)
+		}
+		reply = fmt.Sprint(pairs)
 	case "CART.EXTEND":
 		_, err = c.CartExtend(ctx, &pb.CartExtendRequest{Cart: name, TtlMs: num(w[2])})
 	case "CART.COMMIT":
@@ -204,6 +252,11 @@ func cartViaGRPC(ctx context.Context, c pb.LarchClient, o *Op) string {
 		stock, err = c.StockGet(ctx, &pb.KeyRequest{Key: name})
 		reply = fmt.Sprint([]int64{stock.GetOnHand(), stock.GetHeld(), stock.GetShortfall()})
 	}
+	return grpcReply(reply, err)
+}
+
+// grpcReply returns the reply to a call that has succeeded, or else the code of its error.
+func grpcReply(reply string, err error) string {
 	code, _, _ := strings.Cut(status.Convert(err).Message(), " ")
 	switch status.Code(err) {
 	case codes.OK:

@@ -13,9 +13,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/larchkv/larch/internal/harness/faults"
 )
 
-// A Shop is the trial of carts, transfers and forced changes, at the default settings. cartcheck.go judges it.
+// A Shop is the trial of carts, sourcing, transfers and forced changes, at the default settings. cartcheck.go judges it.
 type Shop struct {
 	*Trial
 	Takings
@@ -36,8 +38,32 @@ const (
 const cartFaults = "kill-all,kill-majority,pause-all,stutter,flicker,wake-deposed,one-link,storm,full-disk,empty-disk," +
 	"add-and-drain,cut-go-client,reset-links,upgrade,resize"
 
+// regions are those of the trial carts-in-regions. Its nodes take them in turn, and so do its stores as their homes.
+var regions = []string{"east", "central", "west"}
+
 func (t *Trial) carts(nodes int) {
 	t.found(nodes)
+	t.runShop(true)
+}
+
+// cartsTogether makes each lane a store that a rule keeps in one range, so most splits are soon undone.
+func (t *Trial) cartsTogether(nodes int) {
+	t.found(nodes)
+	t.do("rule", "set", "*/", "--together")
+	for lane := 0; lane < lanes && t.regions != nil; lane++ {
+		t.do("rule", "set", keyName(lane, 0)[:2], "--together", "--home", t.regions[lane%len(t.regions)])
+	}
+	t.runShop(false)
+}
+
+func (t *Trial) cartsInRegions() {
+	t.regions = regions
+	t.cartsTogether(2 * len(regions))
+}
+
+// runShop sells through every fault of the deck, and judges the record. The checks of merges need every boundary
+// to be the trial's own.
+func (t *Trial) runShop(ownsBoundaries bool) {
 	var err error
 	t.client, err = t.dialClient(context.Background(), t.token)
 	t.need("no-client", err == nil, err)
@@ -47,7 +73,9 @@ func (t *Trial) carts(nodes int) {
 
 	var callers sync.WaitGroup
 	habits := []func(*rand.Rand){s.transfer, s.transfer, s.restock, s.till, s.split}
-	for _, habit := range append(habits, slices.Repeat([]func(*rand.Rand){s.checkout}, 24)...) {
+	habits = append(habits, slices.Repeat([]func(*rand.Rand){s.checkout}, 24)...)
+	habits = append(habits, slices.Repeat([]func(*rand.Rand){s.sourcingCheckout}, 8)...)
+	for _, habit := range append(habits, s.dispatch, s.dispatch, s.launch, s.browse, s.browse) {
 		r := rand.New(rand.NewPCG(t.r.Uint64(), 0))
 		callers.Go(func() {
 			for ; !s.shut.Load() && !s.closing.Load(); time.Sleep(30 * time.Millisecond) {
@@ -55,9 +83,12 @@ func (t *Trial) carts(nodes int) {
 			}
 		})
 	}
-	finishMerges := t.keepMerging(func(r *rand.Rand) string {
-		return pick(r, s.fresh(r), s.fresh(r), product(r.IntN(products)), hotProduct)
-	})
+	finishMerges := func() {}
+	if ownsBoundaries {
+		finishMerges = t.keepMerging(func(r *rand.Rand) string {
+			return pick(r, s.fresh(r), s.fresh(r), product(r.IntN(products)), hotProduct)
+		})
+	}
 	s.meetFaults()
 	finishMerges()
 	s.shut.Store(true)
@@ -67,6 +98,7 @@ func (t *Trial) carts(nodes int) {
 	callers.Wait()
 	time.Sleep(longestTTL + 3*time.Second)
 	s.takeStock()
+	s.listsNothing()
 	s.askEndings()
 	t.verify()
 
@@ -85,6 +117,9 @@ func (t *Trial) carts(nodes int) {
 	say("%s: the feed was trimmed %d times", t.name, len(stretches)-1)
 	t.checkFeed(&s.Takings, stretches)
 	s.compareHistories(stretches[len(stretches)-1])
+	for _, p := range []string{"P72", "P73", "P74", "P75"} {
+		t.judge(p, "too-few-cases", t.cases(p) > 100, "%d", t.cases(p))
+	}
 }
 
 func (s *Shop) meetFaults() {
@@ -93,6 +128,11 @@ func (s *Shop) meetFaults() {
 		{"pause", "", func(g Stage) { g.on(g.few, func() { s.sells(g) }).Pause() }},
 		{"cut", "", func(g Stage) { g.on(g.few, func() { s.sells(g) }).Partition() }},
 		{"kills-among-splits", "", s.killsAmongSplits},
+	}
+	if s.regions != nil {
+		deck = append(deck,
+			Fault{"kill-region", "", func(g Stage) { s.withoutRegion(g).Kill() }},
+			Fault{"cut-region", "", func(g Stage) { s.withoutRegion(g).Partition() }})
 	}
 	for _, f := range allFaults {
 		if named(cartFaults, f.name) && !named(*skip, f.name) {
@@ -116,6 +156,14 @@ func (s *Shop) meetFaults() {
 		deck[i].run(s.Stage)
 	}
 	s.settle()
+}
+
+// withoutRegion makes all the nodes of one region the victims. The others must go on selling.
+func (s *Shop) withoutRegion(g Stage) faults.Stage[*Node] {
+	lost := g.few[0].region
+	g.few = slices.DeleteFunc(g.all(), func(n *Node) bool { return n.region != lost })
+	g.rest = without(g.all(), g.few)
+	return g.on(g.few, func() { s.sells(g) })
 }
 
 // sells requires that the majority reserves and sells a cart in each lane while a minority is away.
@@ -180,12 +228,18 @@ func (s *Shop) attempt(r *rand.Rand, command string) *Op {
 		if ops == nil {
 			return &Op{Reply: "BROKEN"}
 		}
-		if o = ops[0]; o.Reply == "BROKEN" && o.Ret-o.Call < 100*time.Millisecond {
-			o.Via = "hasty-" + o.Via // the connection may have lain idle since before its node's restart
-		}
+		o = ops[0]
+		o.excuseIdleConnection()
 	}
 	s.note(o)
 	return o
+}
+
+// excuseIdleConnection marks a command that broke at once. Its connection may have lain idle since before a restart.
+func (o *Op) excuseIdleConnection() {
+	if o.Reply == "BROKEN" && o.Ret-o.Call < 100*time.Millisecond {
+		o.Via = "hasty-" + o.Via
+	}
 }
 
 // insist repeats a command until it is answered.
@@ -198,18 +252,27 @@ func (s *Shop) insist(r *rand.Rand, format string, args ...any) string {
 	return "BROKEN"
 }
 
-// checkout takes one cart through a few commands. It may walk away at any of them, and never come back.
+// checkout takes one cart through a few commands.
 func (s *Shop) checkout(r *rand.Rand) {
 	cart := s.fresh(r)
 	keys := []string{hotProduct, hotProduct, product(r.IntN(products)), product(r.IntN(products))}
-	var own []string
+	own := s.stockOwnKeys(r, cart)
+	s.carryOut(r, cart, planCart(r, cart, append(keys, own...)), own)
+}
+
+// stockOwnKeys gives every other cart keys of its own.
+func (s *Shop) stockOwnKeys(r *rand.Rand, cart string) (own []string) {
 	if r.IntN(2) == 0 {
 		own = ownKeys(cart)
 	}
 	for _, key := range own {
 		s.insist(r, "STOCK.ADD %s %d first FORCE", key, ownStock)
 	}
-	plan := planCart(r, cart, append(keys, own...))
+	return own
+}
+
+// carryOut sends a cart's commands. It may walk away at any of them, and never come back.
+func (s *Shop) carryOut(r *rand.Rand, cart string, plan, own []string) {
 	switch r.IntN(5) {
 	case 0:
 		var pipeline [][]string
@@ -359,6 +422,11 @@ func (s *Shop) takeStock() {
 		for _, o := range ops {
 			if keys.add(o.basket(), 0); o.is("STOCK.ADD") {
 				keys[name] = 0
+			}
+			for _, l := range o.sourceLines() {
+				for _, key := range l.keys {
+					keys[key] = 0
+				}
 			}
 		}
 	}

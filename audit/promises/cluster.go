@@ -30,6 +30,7 @@ type Node struct {
 	pausedAt atomic.Int64 // by now, when its latest pause began
 
 	name, data     string
+	region         string // if its cluster has regions
 	cluster        *Cluster
 	port           int
 	listen         atomic.Int64 // its port for other nodes, which can change
@@ -90,7 +91,8 @@ type Cluster struct {
 	dir            string
 	port, replicas int
 	flags          []string
-	certs, token   string // if it uses TLS: the folder that nodes and operators share, and the callers' token
+	regions        []string // which new nodes take in turn
+	certs, token   string   // if it uses TLS: the folder that nodes and operators share, and the callers' token
 	client         *client.Client
 	mu             sync.Mutex
 	nodes, ever    []*Node
@@ -140,6 +142,9 @@ func (c *Cluster) newNode() *Node {
 	defer c.mu.Unlock()
 	n := &Node{cluster: c, name: fmt.Sprint("n", len(c.ever)+1), port: c.port + 3*len(c.ever), idle: make(chan redisConn, 20)}
 	n.data = filepath.Join(c.dir, n.name)
+	if c.regions != nil {
+		n.region = c.regions[len(c.ever)%len(c.regions)]
+	}
 	n.listen.Store(int64(n.port))
 	n.free(plenty)
 	conn, err := grpc.NewClient(n.addr(0), c.grpcCredentials(),
@@ -162,6 +167,9 @@ func (c *Cluster) start(nodes ...*Node) {
 			cmp.Or(n.binary, c.build()), "start", "--data", n.data, "--marks", n.data + ".marks",
 			"--listen", n.addr(0), "--resp", n.addr(1), "--http", n.addr(2), "--join", cmp.Or(n.join, c.addrs()), "--memory", fmt.Sprint(memoryMiB, "MiB"), "--cores", "2",
 			"--tune", "free-bytes-file=" + n.data + ".free"}, slices.Concat(c.flags, strings.Fields(*extra), n.flags)...)...)
+		if n.region != "" {
+			cmd.Args = append(cmd.Args, "--region", n.region, "--zone", n.name)
+		}
 		if n.files > 0 {
 			cmd = exec.Command("prlimit", append([]string{fmt.Sprint("--nofile=", n.files)}, cmd.Args...)...)
 		}

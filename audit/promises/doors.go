@@ -218,7 +218,7 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 		if n.undisturbed(harms) {
 			o.Due = progressAt + answerWithin
 		}
-		if _, list := reply.([]any); !list || !o.is("RANGE", "MGET", "CART.GET") {
+		if _, list := reply.([]any); !list || !o.is("RANGE", "MGET", "CART.GET", "CART.SOURCE", "CART.LIST") {
 			o.Reply = flat(reply)
 		}
 		progressAt = progressAfter(o, progressAt)

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,10 +36,24 @@ func eventsOf(list any) (events []Event) {
 	return events
 }
 
-// A Stretch is what one cursor gave, from its FEED.START until it was trimmed or the trial ended.
+// A Page is one reply to FEED.READ.
+type Page struct {
+	next   string
+	events []Event
+	err    error
+}
+
+// A Reading is what a cursor gave, until it was trimmed or the trial ended.
+type Reading struct {
+	events  map[string][]Event
+	trimmed bool
+}
+
+// A Stretch is all that was read from the cursor of one FEED.START.
 type Stretch struct {
-	from   time.Duration // when FEED.START was answered
-	events map[string][]Event
+	from time.Duration // when FEED.START was answered
+	Reading
+	crossings []*Crossings
 }
 
 // askInFull sends one command on a new connection. Unlike ask, it shortens nothing, so cursors stay whole.
@@ -48,49 +63,75 @@ func (n *Node) askInFull(words ...any) (any, error) {
 	return c.Do(context.Background(), words...).Result()
 }
 
-// followFeed reads the whole feed, through any node and in pages of any size. The function that it returns waits
-// for the feed's end, and gives all that was read.
+func (n *Node) readFeed(cursor string, options ...any) Page {
+	reply, err := n.askInFull(append([]any{"FEED.READ", cursor}, options...)...)
+	if err != nil {
+		return Page{err: err}
+	}
+	return Page{next: reply.([]any)[0].(string), events: eventsOf(reply.([]any)[1])}
+}
+
+// follow reads page after page, until the cursor is trimmed, or the trial is ending and the feed has run dry.
+func (s *Shop) follow(cursor string, ending *atomic.Bool, read func(cursor string) Page) Reading {
+	reading := Reading{events: map[string][]Event{}}
+	for lastNews := now(); now() < lastNews+5*time.Second && !s.closing.Load(); {
+		page := read(cursor)
+		if page.err == nil {
+			cursor = page.next
+		} else if reading.trimmed = strings.Contains(page.err.Error(), "TRIMMED"); reading.trimmed {
+			s.judge("P66", "feed/trimmed-with-room", s.diskWasFull.Load(), "at %v: %v", now(), page.err)
+			break
+		}
+		for _, e := range page.events {
+			reading.events[e.key] = append(reading.events[e.key], e)
+		}
+		if page.events != nil || !ending.Load() {
+			lastNews = now()
+		}
+		if page.events == nil {
+			time.Sleep(30 * time.Millisecond)
+		}
+	}
+	return reading
+}
+
+// followFeed reads the whole feed, through any node and in pages of any size, and its crossings too. The function that
+// it returns waits for the feed's end, and gives all that was read.
 func (s *Shop) followFeed() (finish func() []Stretch) {
 	r := rand.New(rand.NewPCG(s.r.Uint64(), 0))
 	var stretches []Stretch
-	var cursor any
-	start := func() {
+	var ending atomic.Bool
+	var readers sync.WaitGroup
+	start := func() (cursor string) {
 		soon(time.Hour, func() bool {
 			reply, err := pick(r, s.all()...).askInFull("FEED.START", "", "")
-			cursor = reply
+			cursor, _ = reply.(string)
 			return err == nil || s.closing.Load()
 		})
-		stretches = append(stretches, Stretch{now(), map[string][]Event{}})
-	}
-	start()
-	var ending atomic.Bool
-	ended := make(chan bool)
-	go func() {
-		defer close(ended)
-		for lastNews := now(); now() < lastNews+5*time.Second && !s.closing.Load(); {
-			n := pick(r, s.all()...)
-			reply, err := n.askInFull("FEED.READ", cursor, "LIMIT", pick(r, 1, 7, 1000, 1000), "WAIT", pick(r, 0, 300))
-			var events []Event
-			if page, answered := reply.([]any); answered {
-				cursor, events = page[0], eventsOf(page[1])
-			} else if strings.HasPrefix(err.Error(), "TRIMMED") {
-				s.judge("P66", "feed/trimmed-with-room", s.diskWasFull.Load(), "at %v through %s: %v", now(), n.name, err)
-				say("   the feed was trimmed")
-				start()
-			}
-			kept := stretches[len(stretches)-1].events
-			for _, e := range events {
-				kept[e.key] = append(kept[e.key], e)
-			}
-			if events != nil || !ending.Load() {
-				lastNews = now()
-			}
-			if events == nil {
-				time.Sleep(30 * time.Millisecond)
-			}
+		stretch := Stretch{from: now()}
+		for _, level := range crossedLevels {
+			c, own := &Crossings{level: level}, rand.New(rand.NewPCG(r.Uint64(), 0))
+			read := func(cursor string) Page { return s.readCrossings(own, cursor, level) }
+			readers.Go(func() { c.Reading = s.follow(cursor, &ending, read) })
+			stretch.crossings = append(stretch.crossings, c)
 		}
-	}()
-	return func() []Stretch { ending.Store(true); <-ended; return stretches }
+		stretches = append(stretches, stretch)
+		return cursor
+	}
+	read := func(cursor string) Page {
+		return pick(r, s.all()...).readFeed(cursor, "LIMIT", pick(r, 1, 7, 1000, 1000), "WAIT", pick(r, 0, 300))
+	}
+	first := start()
+	readers.Go(func() {
+		for cursor := first; ; cursor = start() {
+			last := &stretches[len(stretches)-1]
+			if last.Reading = s.follow(cursor, &ending, read); !last.trimmed {
+				return
+			}
+			say("   the feed was trimmed")
+		}
+	})
+	return func() []Stretch { ending.Store(true); readers.Wait(); return stretches }
 }
 
 // compareHistories requires that STOCK.HISTORY gives the scarce products the events that the feed gave them.
@@ -110,7 +151,9 @@ func (s *Shop) compareHistories(last Stretch) {
 // checkFeed requires that each key's events lead, step by step, from nothing to its final counts. A trimmed cursor
 // leaves a gap before the next stretch, and nowhere else.
 func (r *Record) checkFeed(t *Takings, stretches []Stretch) {
+	r.checkSafetyStock(t, stretches)
 	for i, stretch := range stretches {
+		r.checkCrossings(stretch)
 		for _, events := range stretch.events {
 			var before Event
 			for j, e := range events {

@@ -34,7 +34,7 @@ func TestTheJudgeOfTheFeedCatchesEventsThatAreLostRepeatedOrChanged(t *testing.T
 			{key: "k", kind: "commit", id: "c", time: 3, onHandDelta: -2, heldDelta: -2, onHand: 3},
 		})
 		r := newRecord(time.Hour)
-		r.checkFeed(takings, []Stretch{{events: map[string][]Event{"k": events}}})
+		r.checkFeed(takings, []Stretch{{Reading: Reading{events: map[string][]Event{"k": events}}}})
 		if found := broken(r); !strings.Contains(found, c.want) || c.want == "" && found != "" {
 			t.Errorf("%s: found %q, not %q", c.name, found, c.want)
 		}

@@ -132,6 +132,12 @@ func (r *Record) tally(key string, change func(*Tally)) {
 	change(r.Tallies[key])
 }
 
+func (r *Record) cases(promise string) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.Cases[promise]
+}
+
 // judge counts a case of each of the promises, and notes whether it was kept.
 func (r *Record) judge(promises, kind string, kept bool, format string, args ...any) bool {
 	r.mu.Lock()

@@ -96,6 +96,8 @@ var trials = []struct {
 	{"outgrown-disks", "P45", (*Trial).outgrownDisks},
 	{"power-loss-on-one", "P1 P13", func(t *Trial) { t.powerLoss(1) }},
 	{"power-loss-on-three", "P1 P13", func(t *Trial) { t.powerLoss(3) }},
+	{"carts-together", "P53", func(t *Trial) { t.cartsTogether(3) }},
+	{"carts-in-regions", "P53", (*Trial).cartsInRegions},
 }
 
 // runTrials runs those that are asked for, two at a time.
