@@ -145,8 +145,9 @@ func (r *Record) checkListings(t *Takings) map[string][]*Op {
 		for _, cart := range carts[first:max(first, last)] {
 			row, isListed := rows[cart]
 			earlier := reads[cart]
-			wasGone := earlier != nil && earlier[len(earlier)-1].Reply == "nil" && earlier[len(earlier)-1].Call > busy[cart].To
-			if isNews := isListed || l.Ret >= busy[cart].From && !wasGone; isNews {
+			// An absence says nothing before the cart's first command, nor once it has been seen after its last write.
+			wasGone := slices.ContainsFunc(earlier, func(o *Op) bool { return o.Reply == "nil" && o.Call > busy[cart].To })
+			if isListed || l.Ret >= busy[cart].From && !wasGone {
 				read := l.part("LISTED", cart, found(isListed, integer(row.version)))
 				read.Words = append(read.Words, fmt.Sprint(row.msLeft))
 				reads[cart] = append(earlier, read)

@@ -272,7 +272,8 @@ func (r *Record) checkLaunch(stock Basket, keep int64, orders []*Op) {
 		}
 	}
 	for key, units := range stock {
-		r.judge("P73", "sourcing/launch-oversold", left[key] >= min(keep, units), "%s had %d:%s", key, units, storyOf(orders))
+		isKept := left[key] >= min(keep, units)
+		r.judge("P73", "sourcing/launch-oversold", isKept, "%s had %d:%s", key, units, storyOf(orders))
 	}
 	for _, o := range orders {
 		got := Basket{}

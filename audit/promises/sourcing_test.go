@@ -119,7 +119,9 @@ func TestTheJudgeOfALaunchFailsOversellingAndPassingOver(t *testing.T) {
 		{"an order is refused what is there", "[a 1 b 2]", "INSUFFICIENT", "passed-over"},
 		{"a line stops short", "[a 1]", "[b 2]", "passed-over"},
 	} {
-		orders := []*Op{sourceOp("LINE 3 MIN 1 KEEP 2 FROM 2 a b", c.first), sourceOp("LINE 2 MIN 1 KEEP 2 FROM 2 b a", c.second)}
+		orders := []*Op{
+			sourceOp("LINE 3 MIN 1 KEEP 2 FROM 2 a b", c.first), sourceOp("LINE 2 MIN 1 KEEP 2 FROM 2 b a", c.second),
+		}
 		requireFinding(t, c.name, c.kind, func(r *Record) { r.checkLaunch(Basket{"a": 3, "b": 5}, 2, orders) })
 	}
 }

@@ -45,7 +45,8 @@ func TestNoWriteEndsWithinALine(t *testing.T) {
 
 func TestAnEmptyWordIsNoConsumerAndNoCursorFile(t *testing.T) {
 	for _, flag := range []string{"--exec", "--cursor-file"} {
-		if _, err := newParser().Parse([]string{"feed", "follow", flag, ""}); !strings.Contains(fmt.Sprint(err), "is empty") {
+		_, err := newParser().Parse([]string{"feed", "follow", flag, ""})
+		if !strings.Contains(fmt.Sprint(err), "is empty") {
 			t.Errorf("an empty %s gives %v", flag, err)
 		}
 	}

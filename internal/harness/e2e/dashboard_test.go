@@ -125,7 +125,7 @@ func TestTheDashboardsTilesShowThePresent(t *testing.T) {
 			continue
 		}
 		if !panel.Targets[0].Instant {
-			t.Errorf("%s asks for a span of time, so it would go on showing the last value of nodes that are dead", panel.Title)
+			t.Errorf("%s asks for a span of time, so it would show the last value of nodes that are dead", panel.Title)
 		}
 		queries[panel.Title] = strings.ReplaceAll(panel.Targets[0].Expr, "$instance", ".*")
 	}
