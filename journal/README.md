@@ -131,6 +131,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A read of many keys starts all its calls together](reads-of-many-keys.md) | We took rounds for the cause, and on a quiet machine there were none. |
 | [The trees stay, and a store-sized range asks them less](trees-of-a-store.md) | We expected 11 µs from giving followers the pool. It is full, and what they take, leaders lose. |
 | [At full size, 22,500 carts a second hold in a short trial](carts-at-full-size.md) | We loaded at four places that used to be four ranges. With a range for each store, one core applied them all. |
+| [Where the time goes in 40 minutes of checkout](where-the-time-goes.md) | We had taken the surveys of open carts for a small cost. In a long run they made carts expire late. |
 
 ## Overload and memory
 

@@ -1,0 +1,70 @@
+# Where the time goes in 40 minutes of checkout
+
+**Problem.** Every figure for carts was from a trial of 20 s. Before choosing what to speed up, we ran the whole job, and measured what the nodes and the commands were doing.
+
+## Method
+
+Three nodes had four cores and `--memory 4GiB` each, with 900 million rows, on a 32-core Intel Xeon VM at 2.1 GHz with 128 GiB and one disk. The generator had ten cores.
+A bare round trip took 0.03 ms, and a bare sync 0.07 to 0.5. That is three nodes of the shop's 120, and the most that one machine's disk holds.
+
+```sh
+shop="larch bench --local --dir shop --ledger shop.ledger --profile larchmont --keys 900000000"
+$shop --load-only
+$shop --reuse --rate RATE --warmup 25m --duration 15m --timeline timeline.csv --json
+larch config set history 10m --addr NODE   # as that begins
+```
+
+Two things differ from the shop's definition. **The history was 10 minutes, and not 60**, since the disk had 80 GB. The nodes then also had to trim it.
+And **the machine was not quiet** in the first run: its other ten cores were compiling and testing.
+
+Every 30 s we read `/proc/stat` for each node's cores, `/proc/diskstats`, and each node's `/metrics` and `/debug/slow`. All nodes were profiled for 15 s at minutes 4, 14, 23, 32 and 38.
+
+## The first run: 8eb729e7, at 18,000 carts a second
+
+**It did not hold, because [carts expired late](bugs/surveys-outlast-their-lead.md).** All else did. None of 674 million answers was wrong, and no command was refused or sent twice.
+Unless a row says otherwise, it is of the last 15 minutes.
+
+| | Measured | The limit, and how it was counted |
+|---|---|---|
+| **The whole job** | 43.2 million carts in 2,400 s, for 17,000 core-seconds | 7,800 core-seconds, at 60 µs a cart and replica; see below. Three busy cores a node would then make 50,000 a second. |
+| **CPU for a cart and replica** | 134 µs. It rose from 121 in the first five minutes to 135 once carts expired, and then stayed. | 60 |
+| **A read: the typical one; the slowest 1%** | 4.5; 7.9 ms | 0.06 ms, for two round trips |
+| **A reserve** | 5.1; 11.8 ms | 0.13 to 0.6 ms, for those and a sync |
+| **A commit** | 5.7; 11.9 ms | The same |
+| **The 900 seconds, by their p99 of writes: half; 90%; the worst** | 9.6; 13.0; 145 ms. Thirteen were above 20. | |
+| **A node's cores: computing** | 48 to 49% | |
+| **In the kernel: sockets, files and interrupts** | 13 to 14% | |
+| **Idle, with a write or a sync under way** | 8%. The disk took 214 MB and 3,000 flushes a second, and was busy for 48% of the time. Under 0.01% of look-ups read it. | |
+| **Idle, waiting for callers or the next round** | 29 to 31% | |
+| **Taken by the VM's host** | 0.7% | |
+| **The least and the most busy node** | 2.38 and 2.43 cores, though one led 15% fewer commands. Every replica does most of a write's work. | |
+| **Loading the rows: half; 90%; the last node** | All at 367 s, since each has every row | Not counted |
+
+| CPU, from the last three profiles | µs | Limit | Which assumes |
+|---|--:|--:|---|
+| Look-ups, for reads too | 28 | 15 | Open carts and hot rows in tables, and 4.6 pages read at 1.8 µs |
+| Executing | 26 | 13 | What the prototype took, without the history |
+| Merges | 22 | 7 | Rows and ids are written three times, and open carts never |
+| Saves | 11 | 5 | 11 pairs and 1.9 KB |
+| Sockets | 10 | | |
+| Surveys of open carts; routine checksums | 5; 5 | | |
+| The log | 4 | | |
+| Calls, Raft and scheduling, by subtraction | 25 | 20, with the three rows above | What they took at saturation |
+| **All** | **136** | **60** | An independent review's estimate, from the prices of a cache miss, a cached read and a kilobyte written, on a faster processor |
+
+**A typical write mostly waits, by design.** The generator gathers it for 0.5 ms. Its entry then spends 0.03 ms in the leader's queue, 0.9 being replicated, of which 0.4 is the sync, and 0.65 being applied.
+The other 3 ms, by subtraction, go on waiting for [rounds](rounds.md) and for the client's next packet. That is what keeps sockets at 10 µs.
+
+**Why the last were last.** Of the 429 entries that took over 20 ms, 279 had waited longest for replication, 102 for their queue, and 48 for applying. They came in 14 bursts.
+The worst was a sync of 150 ms on all three nodes at once. In the warm-up, 59 of 61 such syncs came exactly 600 s after some other program had written a file, when this kernel writes those back.
+No node was slower than another, and no leadership moved.
+
+**So the nodes are busy, and must be given less to do.** A cart costs 2.3 times the limit. The tail is not what bounds the rate.
+
+## What we tried on executing
+
+Its profile is flat: no function has over 4% of it.
+
+| Change | Gain | Kept |
+|---|---|---|
+| A quicker test for a hold in a cart's name, a short path for numbers of one byte, and [fewer copies of a key's visit](patches/fewer-copies-of-a-visit.patch) | 3% of executing together, which is under 1% of a node, in one pair of runs of `BenchmarkApply/carts` | The first two |
