@@ -55,7 +55,7 @@ Unless a row says otherwise, it is of the last 15 minutes.
 **A typical write mostly waits, by design.** The generator gathers it for 0.5 ms. Its entry then spends 0.03 ms in the leader's queue, 0.9 being replicated, of which 0.4 is the sync, and 0.65 being applied.
 The other 3 ms, by subtraction, go on waiting for [rounds](rounds.md) and for the client's next packet. That is what keeps sockets at 10 µs.
 
-**Why the last were last.** Of the 429 entries that took over 20 ms, 279 had waited longest for replication, 102 for their queue, and 48 for applying. They came in 14 bursts.
+**Why the last were last.** Of the 429 entries that took over 20 ms, 279 had waited longest for replication, 102 for their queue, and 48 for applying. They fell in 15 of the 900 seconds.
 The worst was a sync of 150 ms on all three nodes at once. In the warm-up, 59 of 61 such syncs came exactly 600 s after some other program had written a file, when this kernel writes those back.
 No node was slower than another, and no leadership moved.
 
