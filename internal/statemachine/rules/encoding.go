@@ -15,8 +15,11 @@ func (row Row) Append(b []byte) []byte {
 	case Plain:
 		return append(append(b, byte(Plain)), row.Value...)
 	}
-	b = wire.Int(wire.Int(append(b, byte(Stock)), row.Count), row.Held)
-	if row.Held != 0 {
+	b = wire.Int(append(b, byte(Stock)), row.Count)
+	if row.Embedded > 0 && row == embeddedRow(row.Count, row.Embedded) {
+		return append(wire.Int(b, -row.Held), embeddedEnd)
+	}
+	if b = wire.Int(b, row.Held); row.Held != 0 {
 		b = wire.Bool(wire.Uint(b, uint64(row.Due.Milliseconds())), row.Indexed)
 	}
 	if row.Pinned != 0 || row.Incoming != 0 || row.Listed { // few rows have these
@@ -27,6 +30,15 @@ func (row Row) Append(b []byte) []byte {
 	}
 	return b
 }
+
+// embeddedRow returns one that is held only by embedded lines, as most are that are held at all. Only format 11 has
+// such rows. Their encoding gives Held as a negative number, and then embeddedEnd.
+func embeddedRow(count, held int64) Row {
+	return Row{Kind: Stock, Count: count, Held: held, Pinned: held, Embedded: held}
+}
+
+// embeddedEnd is the last byte of a row that is not held, too. A page packs rows best if they begin and end alike.
+const embeddedEnd = 0
 
 // DecodeRow decodes a row, which shares no memory with the input.
 func DecodeRow(data []byte) (row Row, err error) {
@@ -40,7 +52,11 @@ func DecodeRow(data []byte) (row Row, err error) {
 		return row, nil
 	}
 	row.Count, row.Held = r.Int(), r.Int()
-	if row.Held != 0 {
+	if row.Held < 0 {
+		if row = embeddedRow(row.Count, -row.Held); r.Byte() != embeddedEnd || r.More() {
+			r.Fail()
+		}
+	} else if row.Held != 0 {
 		row.Due, row.Indexed = time.Duration(r.Uint())*time.Millisecond, r.Bool()
 	}
 	if r.More() {
