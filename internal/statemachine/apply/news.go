@@ -156,7 +156,7 @@ func (s *Surveyor) Run(yield func()) (carts.Survey, error) {
 	return s.found, cmp.Or(err, malformed)
 }
 
-func (s *Surveyor) take(name, value []byte) error {
+func (s *Surveyor) take(name, value []byte) (err error) {
 	key, _ := statedb.SplitName(name)
 	if statedb.IsShortName(name) {
 		expiry, isShort := decodeListed(value)
@@ -167,12 +167,18 @@ func (s *Surveyor) take(name, value []byte) error {
 		return nil
 	}
 	_, encoded := statedb.SplitTimestamp(value)
-	err := s.record.Next(key, wire.View(encoded))
+	from := s.scope.UnsettledFrom
+	isSwept := from != "" && key >= from
+	if isSwept || len(encoded) == 0 {
+		err = s.record.Next(key, wire.View(encoded))
+	} else {
+		err = s.record.Skim(wire.View(encoded))
+	}
 	if s.record.Expiry() != 0 && !s.record.Adjustment {
 		s.found.Base.OpenCarts++
 	}
-	switch from := s.scope.UnsettledFrom; {
-	case !s.hasWork(key) || from == "" || key < from:
+	switch {
+	case !isSwept || !s.hasWork(key):
 	case len(s.found.Unsettled) < s.scope.Limit:
 		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(key))
 	case s.found.NextUnsettled == "":

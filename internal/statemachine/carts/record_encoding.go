@@ -313,11 +313,23 @@ func (r *Record) Decode(name, data string) error {
 
 // decode appends to keys those that do not lie whole in data.
 func (r *Record) decode(keys []byte, name, data string) ([]byte, error) {
-	*r = Record{Items: r.Items[:0]}
 	if data == "" {
+		*r = Record{Items: r.Items[:0]}
 		return keys, nil
 	}
 	in := wire.ReadString(data)
+	if r.readFields(&in); r.WasPacked {
+		keys = r.readPackedItems(&in, name, keys)
+	}
+	if in.Err() != nil {
+		return keys, in.Err()
+	}
+	return keys, r.Check()
+}
+
+// readFields reads all of a record but for packed items.
+func (r *Record) readFields(in *wire.Reader) {
+	*r = Record{Items: r.Items[:0]}
 	head, flags := in.Byte(), in.Byte()
 	r.State, r.Embedded, r.Adopting = command.CartState(head&stateBits), head&isEmbedded != 0, head&isAdopting != 0
 	r.Adjustment, r.HasReceipts, r.Erasing = flags&isAdjustment != 0, flags&hasReceipts != 0, flags&isErasing != 0
@@ -328,27 +340,22 @@ func (r *Record) decode(keys []byte, name, data string) ([]byte, error) {
 		r.Asker = Asker{Token: command.Token{Sender: in.Fixed(), Serial: in.Uint()}, Stamp: ticks.Tick(in.Uint())}
 	}
 	if flags&hasClaims != 0 {
-		r.Claims.read(&in)
+		r.Claims.read(in)
 	}
 	if flags&hasLeftovers != 0 {
 		r.Leftovers = command.Leftovers(in.Text())
 	}
 	if flags&hasReserve != 0 {
-		r.Reserve = readVersion(&in)
+		r.Reserve = readVersion(in)
 	}
 	if flags&hasDoubt != 0 {
-		r.readDoubt(&in)
+		r.readDoubt(in)
 	}
 	if r.WasPacked = head&isPacked != 0; !r.WasPacked {
-		r.readPlain(&in)
+		r.readPlain(in)
 	} else {
-		r.readPackedFields(&in)
-		keys = r.readPackedItems(&in, name, keys)
+		r.readPackedFields(in)
 	}
-	if in.Err() != nil {
-		return keys, in.Err()
-	}
-	return keys, r.Check()
 }
 
 // IsEmbedded reports whether an encoded record is Embedded.
@@ -364,6 +371,13 @@ type Scanner struct {
 func (s *Scanner) Next(name, data string) (err error) {
 	s.keys, err = s.decode(s.keys[:0], name, data)
 	return err
+}
+
+// Skim is Next for a caller who does not look at the Items, which are most of the work. The data must not be empty.
+func (s *Scanner) Skim(data string) error {
+	in := wire.ReadString(data)
+	s.readFields(&in)
+	return in.Err()
 }
 
 // UnpackedBytes is the size of the keys that the last record's encoding has in part.

@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -119,13 +120,22 @@ func ExpiryName(b []byte, key string, at time.Duration) []byte {
 // SplitName returns the key of any name, and the id of a Name. It may not copy them.
 func SplitName(name []byte) (key, id string) {
 	end := endOfKey(name)
-	return strings.ReplaceAll(wire.View(name[:end]), "\x00\xff", "\x00"), wire.View(name[min(end+2, len(name)):])
+	if key = wire.View(name[:end]); strings.IndexByte(key, 0) >= 0 {
+		key = strings.ReplaceAll(key, "\x00\xff", "\x00")
+	}
+	return key, wire.View(name[min(end+2, len(name)):])
 }
 
 // endOfKey returns the place of the zero that terminates a name's key.
 func endOfKey(name []byte) (end int) {
-	for end+1 < len(name) && (name[end] != 0 || name[end+1] == 0xff) {
-		end++
+	for ; end+1 < len(name); end++ {
+		ahead := bytes.IndexByte(name[end:len(name)-1], 0)
+		if ahead < 0 {
+			return len(name) - 1
+		}
+		if end += ahead; name[end+1] != 0xff {
+			break
+		}
 	}
 	return end
 }
