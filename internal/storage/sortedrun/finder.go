@@ -69,6 +69,7 @@ const (
 type search struct {
 	*Lookup // nil once it has ended
 	probe   Probe
+	bucket  *bucket // of the Stack's RecentKeys, until it has been read
 
 	// The search tests the filters of the levels from window up to windowEnd together. The arrays have a place for each.
 	window, windowEnd int
@@ -139,11 +140,32 @@ func (f *Finder) begin(lookups []Lookup) (rest []Lookup) {
 			f.active = f.active[:len(f.active)+1]
 			s := f.active[len(f.active)-1]
 			s.Lookup, s.probe, s.window, s.windowEnd, s.admitted = l, NewProbe(l.Hash), 0, 0, 0
-			prefetch.Slice(l.Stack.levels)
-			prefetch.Slice(l.Stack.filters[:min(len(l.Stack.filters), maxPrefetchFilters)])
+			if recent := l.Stack.recent; recent != nil {
+				s.bucket = recent.bucket(ShortHash(l.Hash))
+				prefetch.Read(s.bucket)
+			} else {
+				prefetch.Slice(l.Stack.levels)
+				prefetch.Slice(l.Stack.filters[:min(len(l.Stack.filters), maxPrefetchFilters)])
+			}
+		}
+	}
+	for _, s := range f.active {
+		if s.bucket != nil {
+			s.skipNewerLevels()
 		}
 	}
 	return lookups
+}
+
+// skipNewerLevels passes over the levels that were begun after the key was last added. If the next one most likely has
+// the key, it is admitted without a test.
+func (s *search) skipNewerLevels() {
+	serial, isLikely := s.bucket.latest(tagOf(ShortHash(s.Hash)))
+	s.bucket, s.windowEnd = nil, s.Stack.levelsAfter(serial)
+	if isLikely && s.windowEnd < len(s.Stack.levels) {
+		s.window, s.windowEnd, s.admitted = s.windowEnd, s.windowEnd+1, 1
+		s.members[0] = s.Stack.memberFor(&s.Stack.levels[s.window], s.Key)
+	}
 }
 
 // dropEnded takes the searches that have ended out of the active ones. They keep no pointer to any run.

@@ -32,7 +32,7 @@ func serve(f *Folder, runs []*Run, warm bool) {
 }
 
 func findAll(f *Folder, runs []*Run, keys []string) []Lookup {
-	stack, lookups := f.NewStack(new(StackCache), nil, runs), make([]Lookup, len(keys))
+	stack, lookups := f.NewStack(new(StackCache), nil, runs, Recency{}), make([]Lookup, len(keys))
 	for i, key := range keys {
 		lookups[i] = Lookup{Stack: stack, Key: []byte(key), Hash: Hash([]byte(key))}
 	}
@@ -68,7 +68,7 @@ func TestAStackNamesJustTheFilesThatAScanCanNeed(t *testing.T) {
 			}
 			files = append(files, run)
 		}
-		stack := f.NewStack(new(StackCache), nil, files)
+		stack := f.NewStack(new(StackCache), nil, files, Recency{})
 		for range 50 {
 			lower, upper := draw(), draw()
 			isOutside := func(r *Run) bool { return r.Extent().First < lower || upper != "" && r.Extent().First >= upper }
@@ -169,7 +169,7 @@ func TestAKeyIsFoundAmongFilesWhoseFirstKeysBeginAlike(t *testing.T) {
 		lookups = append(lookups, Lookup{Key: []byte(first), Hash: Hash([]byte(first))})
 	}
 	for i := range lookups {
-		lookups[i].Stack = f.NewStack(new(StackCache), nil, runs)
+		lookups[i].Stack = f.NewStack(new(StackCache), nil, runs, Recency{})
 	}
 	new(Finder).Find(lookups, true)
 	for _, l := range lookups {

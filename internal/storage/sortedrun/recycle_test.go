@@ -35,7 +35,7 @@ func evictable(t *testing.T) (_ *Run, evict func() bool) {
 func TestAnEvictedIndexIsRecycledAndNoStackKeepsIt(t *testing.T) {
 	r, evict := evictable(t)
 	var cache StackCache
-	stack := r.folder.NewStack(&cache, r, []*Run{r})
+	stack := r.folder.NewStack(&cache, r, []*Run{r}, Recency{})
 	must(t, NewMerge([]*Run{r}, nil, nil).Close())
 	if !evict() {
 		t.Error("the index has been left to the garbage collector")

@@ -16,6 +16,9 @@ import (
 // Stack is the runs of one tree, newest first, laid out for look-ups. It has their filters side by side, where
 // through the runs each would be three cache misses away. A Stack never changes, and holds no references.
 type Stack struct {
+	recent *RecentKeys // may be nil
+	// serials has the Serial of each of the newest levels, as that table counts, and then a zero. They never rise.
+	serials    []uint32
 	levels     []level
 	members    []member
 	filters    []Filter // of each member
@@ -149,7 +152,7 @@ func (c *StackCache) Of(source any) *Stack {
 }
 
 // NewStack makes a Stack of runs, newest first, and keeps it in c. The same source must always mean the same runs.
-func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
+func (f *Folder) NewStack(c *StackCache, source any, runs []*Run, recency Recency) *Stack {
 	s := &Stack{folder: f, source: source, members: make([]member, len(runs)), levels: make([]level, 0, len(runs))}
 	s.filters, s.generation = make([]Filter, len(runs)), f.generation.Load()
 	var above *Extent
@@ -174,6 +177,7 @@ func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
 			s.addHeads(l)
 		}
 	}
+	s.addSerials(recency)
 	if c.stack.Store(s); !c.listed.Swap(true) {
 		f.stacks.add(c)
 	}

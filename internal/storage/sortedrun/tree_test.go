@@ -92,7 +92,7 @@ func TestADeepTreeAgreesWithAMapHoweverMuchOfItIsInMemory(t *testing.T) {
 						t.Fatalf("with %d%% of the memory, %q is %q, %v; want %q", percent, keys[i], l.Value, l.Err, want)
 					}
 				}
-				stack := f.NewStack(new(StackCache), nil, tree.runs)
+				stack := f.NewStack(new(StackCache), nil, tree.runs, Recency{})
 				for range 10 {
 					lower, upper := tree.key(), []string{"", tree.key()}[min(1, tree.random.IntN(5))]
 					runs := stack.AppendRunsWithin(nil, []byte(lower), []byte(upper))

@@ -53,12 +53,17 @@ func (r *Range) fanIn(t Tree, inMemory bool) int64 {
 }
 
 // bySize returns how many of a tree's newest layers should be merged, among those that may be.
-func (t Tree) bySize(layers []layer, allowed int, fanIn int64) (n int) {
+func (r *Range) bySize(t Tree, allowed int, inMemory bool) (n int) {
+	layers, coverage, uncoveredFanIn := r.trees[t].current(), r.trees[t].recency.coverage(), r.fanIn(t, inMemory)
 	var newer int64
 	for from := 0; from < allowed; {
 		to := from + runLength(layers[from:])
 		bytes := sum(layers[from:to]).bytes
 		isBase := to == len(layers) && layers[from].InFile()
+		fanIn := uncoveredFanIn
+		if coverage.covers(&layers[from]) {
+			fanIn = WideFanIn
+		}
 		if newer >= t.dueAt(bytes, isBase, fanIn) && to <= allowed {
 			n = to
 		}
@@ -176,7 +181,7 @@ func (r *Range) mergeInMemory(b *batch, t Tree) error {
 	layers := tree.current()
 	n := sort.Search(leading(layers, false), func(n int) bool { return !sum(layers[:n+1]).small() })
 	wasteful := sum(layers).small() && r.wasteful(t)
-	n = t.bySize(layers, n, r.fanIn(t, true))
+	n = r.bySize(t, n, true)
 	if wasteful {
 		n = len(layers)
 	} else if n < 2 {
@@ -195,12 +200,24 @@ func (r *Range) mergeInMemory(b *batch, t Tree) error {
 	} else {
 		made[0].firstSave, made[0].lastSave, made[0].journalBytes = layers[n-1].firstSave, layers[0].lastSave, in.journalBytes
 	}
+	m.passOnSerial(made)
 	tree.replace(0, n, made...)
 	r.store.retire(m.inputs)
 	if tree.noteMerged(m, made); in.files > 0 || m.garbage+m.splits > 0 {
 		r.stageFiles(b)
 	}
 	return nil
+}
+
+// passOnSerial gives a merge's output the earliest Serial of its inputs.
+func (m *merge) passOnSerial(made []layer) {
+	earliest := m.inputs[0].serial
+	for i := range m.inputs {
+		earliest = min(earliest, m.inputs[i].serial)
+	}
+	for i := range made {
+		made[i].serial = earliest
+	}
 }
 
 // retire lets later saves have the memory of layers that have just left their tree.
@@ -276,7 +293,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 			in := sum(layers[:last+1])
 			return in.bytes > quota || t == History && !worthMergingHistory(in, all)
 		})
-		n = max(n, t.bySize(layers, free, r.fanIn(t, false)))
+		n = max(n, r.bySize(t, free, false))
 		needed = sum(layers[:n]).bytes
 	default:
 		return nil
@@ -418,6 +435,7 @@ func (c *Compaction) commit(made []layer) error {
 	for i := range made {
 		made[i].lastSave = c.inputs[0].lastSave
 	}
+	c.passOnSerial(made)
 	tree.replace(from, from+len(c.inputs), made...)
 	r.store.retire(c.inputs)
 	tree.noteMerged(c.merge, made)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
 // A Delta is what has been put in a range's trees between two saves, packed as one run for each tree that has changed.
@@ -12,7 +13,8 @@ import (
 // Its encoding depends only on what was put, and not on the runs that the range already has. So two replicas that
 // apply the same entries to the same state pack the same bytes.
 type Delta struct {
-	layers [trees][]layer // at most one each, in memory
+	layers [trees][]layer               // at most one each, in memory
+	hashes [trees][]sortedrun.ShortHash // of their keys; see recency.noteSaved
 
 	freed, newIDBytes int64 // see Range
 }
@@ -21,13 +23,19 @@ type Delta struct {
 func (r *Range) Pack() (d Delta) {
 	r.assertUnsealed()
 	for t := range trees {
-		d.layers[t] = r.trees[t].memtable.asLayer(t, Bounds{})
+		d.pack(r, t, &r.trees[t].memtable)
 		r.trees[t].memtable.reset()
 	}
 	d.freed, d.newIDBytes, r.freed, r.newIDBytes = r.freed, r.newIDBytes, 0, 0
 	r.lastChange = 0
 	r.SkipRecord()
 	return d
+}
+
+func (d *Delta) pack(r *Range, t Tree, m *memtable) {
+	if d.layers[t] = m.asLayer(t, Bounds{}); len(d.layers[t]) > 0 {
+		d.hashes[t] = r.trees[t].recency.hashesOf(m)
+	}
 }
 
 // Append encodes a Delta that has yet to be saved, for replicas of a range in some format to compare. Nobody decodes

@@ -18,6 +18,7 @@ func (r *Range) Excerpt(t Tree, b Bounds) Excerpt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	runs = r.trees[t].appendRunsWithin(runs, b)
+	r.trees[t].recency.scanRate++
 	ref(runs[unsaved:])
 	return Excerpt{runs}
 }

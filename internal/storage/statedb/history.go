@@ -34,15 +34,6 @@ func worthMergingHistory(some, all total) bool {
 	return some.bytes <= DefaultTreeBytes || !hasLargeValues && some.bytes <= all.bytes/historyRunShare
 }
 
-// journalShares returns how many times Policy.TreeBytes a tree may have in the journal, while there is memory to spare.
-// The History waits until it nearly fills a file, since no later merge will.
-func (t Tree) journalShares() int64 {
-	if t == History {
-		return defaultFileBytes/DefaultTreeBytes - 1
-	}
-	return 1
-}
-
 // changeName appends the name of a Change. Such names sort by key, and then by time.
 func changeName(b []byte, key string, at command.LogicalTime) []byte {
 	return binary.BigEndian.AppendUint64(escape(b, key), uint64(at)) // its first byte is the zero that ends the key

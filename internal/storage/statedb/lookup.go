@@ -88,7 +88,11 @@ func (r *Range) stackOf(t Tree, layers *[]layer) *sortedrun.Stack {
 		return stack
 	}
 	r.trees[t].searchedAt.Store(r.store.warmUp.plans.Load() + 1)
-	return r.store.folder.NewStack(&r.trees[t].stack, layers, runsOf(*layers))
+	recency := sortedrun.Recency{
+		Keys:     r.trees[t].recency.keys.Load(), // after the layers, so that it has been told of them all
+		SerialOf: func(place int) sortedrun.Serial { return (*layers)[place].serial },
+	}
+	return r.store.folder.NewStack(&r.trees[t].stack, layers, runsOf(*layers), recency)
 }
 
 // isSearched reports whether keys have lately been looked up in a tree's runs. Any goroutine may call it.

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
 	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
@@ -81,6 +82,16 @@ func (m *memtable) all() iter.Seq2[[]byte, []byte] {
 			}
 		}
 	}
+}
+
+// hashes returns those of the keys, in no order.
+func (m *memtable) hashes() []sortedrun.ShortHash {
+	hashes, count := make([]sortedrun.ShortHash, len(m.pairs)+1), 0
+	for _, s := range m.slots {
+		hashes[count] = s.hash
+		count += int(min(s.pair, 1)) // no branch to mispredict
+	}
+	return hashes[:count]
 }
 
 // get returns a key's value, which is valid until the next change.

@@ -59,14 +59,16 @@ type planner struct {
 	// longMerges counts the compactions under way that read more than longMergeFiles of full size.
 	longMerges atomic.Int32
 
-	listMu sync.Mutex
-	list   []candidate // the most pressing last
+	listMu     sync.Mutex
+	list       []candidate // the most pressing last
+	reviewedAt uint64      // the plan of the warm-up at the last reviewRecentKeys
 }
 
 type candidate struct {
 	*Range
 	tree         Tree
 	journalBytes int64
+	dueBytes     int64 // at which its runs leave the journal, whatever memory there is
 	evict        bool
 	keepsSegment bool   // that is overdue
 	file         uint64 // to be rewritten in a pass, or zero
@@ -200,6 +202,7 @@ func (s *Store) candidates() []candidate {
 	s.mu.Lock()
 	ranges := slices.Clone(s.ranges)
 	s.mu.Unlock()
+	s.reviewRecentKeys(ranges)
 	var wasteful, crowded, inMemory []candidate
 	excess, treeBytes := -s.journalBudget(), s.policy.Load().TreeBytes
 	smallest := int64(math.MaxInt64)
@@ -217,6 +220,7 @@ func (s *Store) candidates() []candidate {
 			}
 			layers := r.trees[t].current()
 			c := candidate{Range: r, tree: t, journalBytes: sum(layers[:leading(layers, true)]).journalBytes}
+			c.dueBytes = treeBytes * r.journalShares(t)
 			excess, isAnyOverdue = excess+c.journalBytes, isAnyOverdue || r.overdue(t)
 			due := r.needsFullCompaction(t)
 			if due || r.trees[t].splits > 0 || r.trees[t].pass.begun() {
@@ -232,7 +236,7 @@ func (s *Store) candidates() []candidate {
 			} else if c.keepsSegment = r.trees[t].keepsSegment(overdue); c.keepsSegment || r.crowded(t) {
 				c.evict, excess = true, excess-c.journalBytes
 				crowded = append(crowded, c)
-			} else if c.journalBytes >= min(smallest, treeBytes*t.journalShares()) {
+			} else if c.journalBytes >= min(smallest, c.dueBytes) {
 				inMemory = append(inMemory, c)
 			}
 		}
@@ -251,7 +255,7 @@ func (s *Store) candidates() []candidate {
 		c.mu.Unlock()
 		if c.keepsSegment {
 			crowded = append(crowded, c)
-		} else if c.journalBytes >= min(smallest, treeBytes*c.tree.journalShares()) {
+		} else if c.journalBytes >= min(smallest, c.dueBytes) {
 			inMemory = append(inMemory, c)
 		}
 	}
@@ -264,20 +268,36 @@ func (s *Store) candidates() []candidate {
 	return slices.Concat(nextOfPasses(mayPass, quota), wasteful, crowded, inMemory[first:])
 }
 
+// journalShares returns how many times Policy.TreeBytes a tree may have in the journal, while there is memory to spare.
+// The History waits until it nearly fills a file, since no later merge will. So do runs that are covered, since they
+// cost no look-up anything. The range must be locked.
+func (r *Range) journalShares(t Tree) int64 {
+	if t == History {
+		return defaultFileBytes/DefaultTreeBytes - 1
+	}
+	layers := r.trees[t].current()
+	if n := leading(layers, false); n > 0 && r.trees[t].recency.coverage().covers(&layers[n-1]) {
+		return PileShares
+	}
+	return 1
+}
+
+var PileShares, WideFanIn int64 = 4, 16
+
 // crowded reports whether look-ups in a tree must test many runs in memory, which are too large for a save to merge.
 // A restart leaves a run for every save in the journal. The range must be locked.
 func (r *Range) crowded(t Tree) bool {
 	const maxRuns = 16
 	layers := r.trees[t].current()
 	inMemory := layers[:leading(layers, false)]
-	return r.isSearched(t) && len(inMemory) > maxRuns && !sum(inMemory).small()
+	return r.isSearched(t) && r.trees[t].recency.coverage().uncovered(inMemory) > maxRuns && !sum(inMemory).small()
 }
 
 // overdue reports whether a tree's runs in memory should long have gone to a file. The range must be locked.
 func (r *Range) overdue(t Tree) bool {
 	layers := r.trees[t].current()
 	waitingBytes := sum(layers[:leading(layers, false)]).journalBytes
-	return t != History && waitingBytes/2 >= r.store.policy.Load().TreeBytes || r.crowded(t)
+	return t != History && waitingBytes/2 >= r.store.policy.Load().TreeBytes*r.journalShares(t) || r.crowded(t)
 }
 
 // choose returns the wasteful trees to compact next, the first last, and those that there is no room for.

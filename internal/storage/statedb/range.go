@@ -186,7 +186,7 @@ func (r *Range) storeDelta(meta *Meta, d *Delta) error {
 	r.dropTrimmed(b)
 	for t := range trees {
 		b.note(r.mergeInMemory(b, t))
-		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes / t.journalShares())
+		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes / r.journalShares(t))
 	}
 	return b.commit()
 }
@@ -201,6 +201,9 @@ func (r *Range) stage(b *batch, meta *Meta) {
 // stageDelta puts a Delta's runs on top of the trees, and into a batch with the Meta.
 func (r *Range) stageDelta(b *batch, meta *Meta, d *Delta) {
 	for t := range trees {
+		if len(d.layers[t]) > 0 {
+			r.trees[t].recency.noteSaved(&d.layers[t][0], d.hashes[t])
+		}
 		r.push(b, t, d.layers[t])
 	}
 	r.store.newIDBytes.Add(d.newIDBytes)
@@ -350,7 +353,7 @@ func inherit(t Tree, parents []layer, bounds Bounds) (layers []layer, _ error) {
 	for _, l := range parents {
 		if l.InFile() {
 			l.Ref()
-			l.busy = false
+			l.busy, l.serial = false, 0 // a Serial means something only in its own tree
 			layers = append(layers, l)
 			continue
 		}

@@ -42,7 +42,7 @@ func (r *Range) assertUnsealed() {
 func (s *Sealed) Pack() Delta {
 	d := Delta{freed: s.freed, newIDBytes: s.newIDBytes}
 	for t := range trees {
-		d.layers[t] = s.memtables[t].asLayer(t, Bounds{})
+		d.pack(s.owner, t, &s.memtables[t])
 	}
 	return d
 }

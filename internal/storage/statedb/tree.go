@@ -40,6 +40,8 @@ type tree struct {
 	// searchedAt is the number of the plan of the warm-up that followed the last making of a Stack, or zero.
 	searchedAt atomic.Uint64
 
+	recency recency
+
 	// headroom is unused memory that lies just before the layers, in one array with them.
 	headroom []layer
 
@@ -70,6 +72,7 @@ type layer struct {
 	// Only a run in memory has a firstSave and journalBytes.
 	firstSave, lastSave uint64
 	journalBytes        int64
+	serial              sortedrun.Serial // see recency. It is not stored.
 	// busy says that a Compaction has it as an input.
 	busy bool
 }
