@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -238,10 +239,7 @@ func (m *Merge) note(more bool, err error) bool {
 func (m *Merge) place(c *cursor, head uint64) {
 	for {
 		waiting := append(m.waiting, waiter{})
-		i := len(waiting) - 1
-		for ; i > 0 && waiting[i-1].head < head; i-- {
-			waiting[i] = waiting[i-1]
-		}
+		i := makeWay(waiting, head)
 		if i == 0 || waiting[i-1].head > head {
 			waiting[i], m.waiting = waiter{head, c.age}, waiting
 			return
@@ -262,6 +260,24 @@ func (m *Merge) place(c *cursor, head uint64) {
 		}
 		head = m.head(c.Key)
 	}
+}
+
+// makeWay moves the waiters that have lower heads than one into the last place, which is spare, and so on up. It returns
+// the place that is then spare.
+func makeWay(waiting []waiter, head uint64) (place int) {
+	const fewWaiters = 8
+	if len(waiting) <= fewWaiters {
+		for place = len(waiting) - 1; place > 0 && waiting[place-1].head < head; place-- {
+			waiting[place] = waiting[place-1]
+		}
+		return place
+	}
+	for count := len(waiting); count > 1; count -= count / 2 {
+		_, isLower := bits.Sub64(waiting[place+count/2-1].head, head, 0)
+		place += count / 2 & int(isLower-1) // no branch to mispredict
+	}
+	copy(waiting[place+1:], waiting[place:])
+	return place
 }
 
 // breakTie returns the place of a key among some waiters, of which the last has the same head, and reports whether

@@ -30,6 +30,8 @@ const (
 	// Each run costs a look-up a miss of the TLB, so runs are merged in twos where look-ups outnumber the pairs that are
 	// saved. Nobody looks up the History, and most of its runs reach a file unmerged.
 	narrowFanIn, usualFanIn, historyFanIn = 2, 4, 16
+	// A run that is covered costs a look-up nothing: see recent.go.
+	coveredFanIn = 16
 	// tinyRunBytes is the size below which runs are merged in twos, whatever the fan-in.
 	// A run takes about a quarter of that in memory besides its bytes, and a node may have 80,000 trees.
 	tinyRunBytes = 2 << 10
@@ -62,7 +64,7 @@ func (r *Range) bySize(t Tree, allowed int, inMemory bool) (n int) {
 		isBase := to == len(layers) && layers[from].InFile()
 		fanIn := uncoveredFanIn
 		if coverage.covers(&layers[from]) {
-			fanIn = WideFanIn
+			fanIn = coveredFanIn
 		}
 		if newer >= t.dueAt(bytes, isBase, fanIn) && to <= allowed {
 			n = to

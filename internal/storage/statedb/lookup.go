@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 // lookups is a batch of look-ups in the saved runs of a store's ranges.
 type lookups struct {
-	all     []sortedrun.Lookup
+	all     []sortedrun.Lookup // beyond their lengths, both slices are zero
 	targets []target // one for each
 	finder  sortedrun.Finder
 	// section keeps the runs in memory from being recycled, from the first search until the reset. Values may lie in them.
@@ -33,8 +34,11 @@ type target struct {
 }
 
 func (b *lookups) add(r *Range, t Tree, key []byte, hash uint64) {
-	b.all = append(b.all, sortedrun.Lookup{Key: key, Hash: hash})
-	b.targets = append(b.targets, target{Range: r, tree: t})
+	// These are filled in place. To copy a value that has just been put together waits for every earlier store.
+	place := len(b.all)
+	b.all, b.targets = slices.Grow(b.all, 1)[:place+1], slices.Grow(b.targets, 1)[:place+1]
+	b.all[place].Key, b.all[place].Hash = key, hash
+	b.targets[place].Range, b.targets[place].tree = r, t
 	prefetch.Read(&r.trees[t].layers)
 }
 

@@ -277,12 +277,10 @@ func (r *Range) journalShares(t Tree) int64 {
 	}
 	layers := r.trees[t].current()
 	if n := leading(layers, false); n > 0 && r.trees[t].recency.coverage().covers(&layers[n-1]) {
-		return PileShares
+		return defaultFileBytes / DefaultTreeBytes
 	}
 	return 1
 }
-
-var PileShares, WideFanIn int64 = 4, 16
 
 // crowded reports whether look-ups in a tree must test many runs in memory, which are too large for a save to merge.
 // A restart leaves a run for every save in the journal. The range must be locked.
