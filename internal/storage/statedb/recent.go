@@ -25,7 +25,7 @@ const (
 	// dividedPercent of the tables' memory goes by rates. The rest is for those that are somewhat too large.
 	dividedPercent = 75
 	// A scan must read every run, covered or not. One scan of a pile costs what piling saves on pairsPerScan.
-	pairsPerScan = 32
+	pairsPerScan = 256
 )
 
 // recency is a tree's table, and what decides its size. The range's lock guards it, but any goroutine may load keys.
