@@ -96,11 +96,11 @@ func (c *indexCache) shrink(othersBytes int64) bool {
 	return true
 }
 
-// age evicts the indexes of files that are not served, if they have been unused since it was last called.
-// Their memory is worth more to the buffer pool.
+// age evicts the indexes of files that are not in use, if nobody has read them since it was last called. Their memory is
+// worth more to the buffer pool. A busy follower's files stay in use between its bursts, which may be seconds apart.
 func (c *indexCache) age() {
 	for _, r := range slices.Backward(c.others.runs) {
-		if c.others.bytes > c.limit/othersShare && !r.reader.Load().used.Swap(false) {
+		if r.listing == 0 && c.others.bytes > c.limit/othersShare && !r.reader.Load().used.Swap(false) {
 			c.set(r, nil)
 		}
 	}

@@ -61,3 +61,16 @@ func TestAMergeKeepsItsIndexFromBeingRecycled(t *testing.T) {
 		t.Errorf("the merge has read %d pairs of %d: %v", pairs, r.Pairs, err)
 	}
 }
+
+func TestOnlyTheIndexesOfFilesThatAreNotInUseAge(t *testing.T) {
+	f := newFolder(t, roomy)
+	inUse, unused := write(t, f, map[string]string{"a": "value"}), write(t, f, map[string]string{"b": "value"})
+	f.SetIndexLimit(2 * f.IndexBytes())
+	f.SetUses([]Use{{Run: inUse}}, func(int) {})
+	for range 20 {
+		must(t, f.Sweep())
+	}
+	if kept := [...]bool{inUse.reader.Load() != nil, unused.reader.Load() != nil}; kept != [...]bool{true, false} {
+		t.Errorf("whether the file in use, and the other, have their indexes: %v", kept)
+	}
+}
