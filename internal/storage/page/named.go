@@ -72,7 +72,7 @@ func (h namedHeader) appendSuffix(key, pair []byte) []byte {
 const maxSuffixBytes = maxStem + 2 + maxTail + wordBytes
 
 // appendNamed appends a pair, given what its key has after the bytes that it keeps, unless a part is too long.
-func appendNamed(data []byte, keep int, suffix, value []byte, id packedID) (_ []byte, fits bool) {
+func appendNamed(data []byte, keep int, suffix, value []byte, id *packedID) (_ []byte, fits bool) {
 	h, tail := namedHeader(named<<24|packedStem), suffix
 	digits, stem := packDigits(suffix)
 	if !endsKey(suffix, stem) {

@@ -94,6 +94,9 @@ type packedID struct {
 	isLabel bool // of a dated pair. Otherwise it is the end of a named pair's key.
 }
 
+// noID is that of a pair which has not come from a page.
+var noID packedID
+
 // appendPackedID appends an id at six bits a character, unless one of them is not in the idAlphabet.
 func appendPackedID(b, id []byte) (_ []byte, fits bool) {
 	start := len(b)

@@ -98,11 +98,11 @@ func (b *Builder) Key() []byte { return b.key }
 
 // Append adds a pair to the page with which data ends.
 func (b *Builder) Append(data, key, value []byte) []byte {
-	return b.append(data, key, value, packedID{})
+	return b.append(data, key, value, &noID)
 }
 
 // append is Append for a pair whose id may have been packed already.
-func (b *Builder) append(data, key, value []byte, id packedID) []byte {
+func (b *Builder) append(data, key, value []byte, id *packedID) []byte {
 	keep, lengthBefore, endsBefore := Shared(key, b.key), len(b.key), b.ends
 	b.key, b.ends = append(b.key[:0], key...), ends{}
 	var fits bool
@@ -112,7 +112,7 @@ func (b *Builder) append(data, key, value []byte, id packedID) []byte {
 			data, fits = appendNamed(data, keep, key[keep:], value, id)
 		}
 	case Changes:
-		data, fits = b.appendDated(data, keep, key, len(key) == lengthBefore, value, id)
+		data, fits = b.appendDated(data, keep, key, len(key) == lengthBefore, value, *id)
 	default:
 		b.ends = endsOf(value)
 		if resembles := len(key) == lengthBefore && b.ends == endsBefore; resembles && b.ends.known {
@@ -138,7 +138,7 @@ func appendBrief(data, suffix, middle []byte) (_ []byte, fits bool) {
 // pair which the Cursor had before is the last that was appended. The two then differ as they did in the Cursor's page.
 func (b *Builder) AppendFrom(data []byte, c *Cursor, follows bool) []byte {
 	if !follows || c.briefBytes == 0 || !b.ends.known {
-		return b.append(data, c.Key, c.Value, c.id)
+		return b.append(data, c.Key, c.Value, &c.id)
 	}
 	copy(b.key, c.Key)
 	if pair := c.data[c.at-c.briefBytes : c.at]; len(pair) > wordBytes {

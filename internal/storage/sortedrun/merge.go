@@ -262,22 +262,32 @@ func (m *Merge) place(c *cursor, head uint64) {
 	}
 }
 
-// makeWay moves the waiters that have lower heads than one into the last place, which is spare, and so on up. It returns
+// makeWay moves up by one each waiter that has a lower head than some other. The last place must be spare. It returns
 // the place that is then spare.
 func makeWay(waiting []waiter, head uint64) (place int) {
-	const fewWaiters = 8
-	if len(waiting) <= fewWaiters {
-		for place = len(waiting) - 1; place > 0 && waiting[place-1].head < head; place-- {
+	// The later files of a large run wait far behind, so most merges have only a few cursors that take turns.
+	const stride = 8
+	if place = len(waiting) - 1; place < stride || waiting[place-stride].head >= head {
+		for ; place > 0 && waiting[place-1].head < head; place-- {
 			waiting[place] = waiting[place-1]
 		}
 		return place
 	}
-	for count := len(waiting); count > 1; count -= count / 2 {
-		_, isLower := bits.Sub64(waiting[place+count/2-1].head, head, 0)
-		place += count / 2 & int(isLower-1) // no branch to mispredict
-	}
+	// Counting is quicker than a binary search, in which each load must wait for the last.
+	others := waiting[:place]
+	place = stride * countFrom(others, stride-1, stride, head)
+	place += countFrom(others[:place+stride-1], place, 1, head)
 	copy(waiting[place+1:], waiting[place:])
 	return place
+}
+
+// countFrom counts the heads that are no lower than one, in every so many places.
+func countFrom(waiting []waiter, first, step int, head uint64) (count int) {
+	for i := uint(first); i < uint(len(waiting)); i += uint(step) {
+		_, isLower := bits.Sub64(waiting[i].head, head, 0) // no branch to mispredict
+		count += 1 - int(isLower)
+	}
+	return count
 }
 
 // breakTie returns the place of a key among some waiters, of which the last has the same head, and reports whether
