@@ -156,7 +156,7 @@ func (s *Surveyor) Run(yield func()) (carts.Survey, error) {
 	return s.found, cmp.Or(err, malformed)
 }
 
-func (s *Surveyor) take(name, value []byte) (err error) {
+func (s *Surveyor) take(name, value []byte) error {
 	key, _ := statedb.SplitName(name)
 	if statedb.IsShortName(name) {
 		expiry, isShort := decodeListed(value)
@@ -167,25 +167,26 @@ func (s *Surveyor) take(name, value []byte) (err error) {
 		return nil
 	}
 	_, encoded := statedb.SplitTimestamp(value)
-	from := s.scope.UnsettledFrom
-	isSwept := from != "" && key >= from
-	if isSwept || len(encoded) == 0 {
-		err = s.record.Next(key, wire.View(encoded))
-	} else {
+	var err error
+	if from := s.scope.UnsettledFrom; from == "" || key < from {
 		err = s.record.Skim(wire.View(encoded))
+	} else if err = s.record.Next(key, wire.View(encoded)); s.hasWork(key) {
+		s.noteUnsettled(key)
 	}
-	if s.record.Expiry() != 0 && !s.record.Adjustment {
+	expiry := s.record.Expiry()
+	if expiry != 0 && !s.record.Adjustment {
 		s.found.Base.OpenCarts++
 	}
-	switch {
-	case !isSwept || !s.hasWork(key):
-	case len(s.found.Unsettled) < s.scope.Limit:
-		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(key))
-	case s.found.NextUnsettled == "":
-		s.found.NextUnsettled = strings.Clone(key)
-	}
-	s.consider(carts.Subject{Key: key}, s.record.Expiry())
+	s.consider(carts.Subject{Key: key}, expiry)
 	return err
+}
+
+func (s *Surveyor) noteUnsettled(name string) {
+	if len(s.found.Unsettled) < s.scope.Limit {
+		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(name))
+	} else if s.found.NextUnsettled == "" {
+		s.found.NextUnsettled = strings.Clone(name)
+	}
 }
 
 // hasWork reports whether the record that was decoded last owes a write, or will once it is loaded.
