@@ -48,6 +48,18 @@ var _ = register([]bug{
 	{name: "scan-misplaces-key-beyond-level", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/stack.go", "case strings.HasPrefix(wire.View(key), shared):", "case strings.HasPrefix(shared, \"\"):"},
 	}},
+	{name: "bucket-forgets-without-floor", unit: "storage/statedb", edits: []edit{
+		{"storage/sortedrun/recent.go", "b.floor.Store(earliest >> placeBits)", ""},
+	}},
+	{name: "adopted-run-keeps-serial", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/range.go", "l.busy, l.serial = false, 0", "l.busy = false"},
+	}},
+	{name: "merge-takes-latest-serial", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/compaction.go", "min(earliest, m.inputs[i].serial)", "max(earliest, m.inputs[i].serial)"},
+	}},
+	{name: "serials-overflow-into-tags", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/recent.go", "if !keys.HasRoomFor(c.last + 1) {", "if false {"},
+	}},
 	{name: "locator-ignores-tie", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/finder.go", "if tied {", "if tied && false {"},
 	}},

@@ -32,3 +32,26 @@ func TestTheOutcomeOfAnOrdinaryReserveTakesFourBytes(t *testing.T) {
 		t.Errorf("it is encoded as %x", encoded)
 	}
 }
+
+func TestARowThatOnlyEmbeddedLinesHoldIsShortAndEndsAsAFreeOneDoes(t *testing.T) {
+	short, free := embeddedRow(500, 3), Row{Kind: Stock, Count: 500}.Append(nil)
+	if b := short.Append(nil); len(b) != len(free)+1 || b[len(b)-1] != free[len(free)-1] {
+		t.Errorf("it is %x, and a free row is %x", b, free)
+	}
+	for _, change := range []func(*Row){
+		func(*Row) {},
+		func(r *Row) { r.Embedded-- },
+		func(r *Row) { r.Incoming = 1 },
+		func(r *Row) { r.Count, r.Listed = -1, true },
+		func(r *Row) { r.Held, r.Due = 4, 1e9 },
+	} {
+		row := short
+		change(&row)
+		if decoded, err := DecodeRow(row.Append(nil)); err != nil || decoded != row {
+			t.Errorf("%+v is decoded as %+v, %v", row, decoded, err)
+		}
+	}
+	if row, err := DecodeRow(append(short.Append(nil), 0)); err == nil {
+		t.Errorf("with a byte too many it is decoded as %+v", row)
+	}
+}

@@ -14,7 +14,7 @@ import (
 // apply the same entries to the same state pack the same bytes.
 type Delta struct {
 	layers [trees][]layer               // at most one each, in memory
-	hashes [trees][]sortedrun.ShortHash // of their keys; see recency.noteSaved
+	hashes [trees]*[]sortedrun.ShortHash // of their keys; see recency.noteSaved
 
 	freed, newIDBytes int64 // see Range
 }

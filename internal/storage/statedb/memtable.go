@@ -3,6 +3,7 @@ package statedb
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
@@ -84,9 +85,9 @@ func (m *memtable) all() iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// hashes returns those of the keys, in no order.
-func (m *memtable) hashes() []sortedrun.ShortHash {
-	hashes, count := make([]sortedrun.ShortHash, len(m.pairs)+1), 0
+// hashes returns those of the keys, in no order, and in the memory of some old ones if it can.
+func (m *memtable) hashes(old []sortedrun.ShortHash) []sortedrun.ShortHash {
+	hashes, count := slices.Grow(old[:0], len(m.pairs)+1)[:len(m.pairs)+1], 0
 	for _, s := range m.slots {
 		hashes[count] = s.hash
 		count += int(min(s.pair, 1)) // no branch to mispredict

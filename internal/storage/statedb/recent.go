@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/storage/sortedrun"
@@ -38,9 +39,9 @@ type recency struct {
 	isScanned bool
 }
 
-// noteSaved gives its Serial to a save's run, which has yet to join the tree. hashes is nil if there was no table when
-// the run was packed.
-func (c *recency) noteSaved(l *layer, hashes []sortedrun.ShortHash) {
+// noteSaved gives its Serial to a save's run, which has yet to join the tree. It uses up the hashes, which are nil if
+// there was no table when the run was packed.
+func (c *recency) noteSaved(l *layer, hashes *[]sortedrun.ShortHash) {
 	c.pairRate += l.Pairs
 	keys := c.keys.Load()
 	if keys == nil || hashes == nil {
@@ -51,16 +52,21 @@ func (c *recency) noteSaved(l *layer, hashes []sortedrun.ShortHash) {
 		c.keys.Store(keys)
 	}
 	c.last++
-	keys.Add(hashes, c.last)
+	keys.Add(*hashes, c.last)
 	l.serial = c.last
+	spareHashes.Put(hashes)
 }
 
+var spareHashes = sync.Pool{New: func() any { return new([]sortedrun.ShortHash) }}
+
 // hashesOf returns what noteSaved needs of a memtable.
-func (c *recency) hashesOf(m *memtable) []sortedrun.ShortHash {
+func (c *recency) hashesOf(m *memtable) *[]sortedrun.ShortHash {
 	if c.keys.Load() == nil {
 		return nil
 	}
-	return m.hashes()
+	hashes := spareHashes.Get().(*[]sortedrun.ShortHash)
+	*hashes = m.hashes(*hashes)
+	return hashes
 }
 
 // coverage is the Serial after which a tree's runs are covered.

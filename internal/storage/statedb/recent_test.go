@@ -169,3 +169,25 @@ func TestATreeThatIsNoLongerSearchedKeepsNoTable(t *testing.T) {
 		t.Errorf("the table had %d bytes, and has %d", had, s.recentBytes())
 	}
 }
+
+// The left range's table has never been told of the right one's keys, however late their Serials are.
+func TestTheFilesOfAnAbsorbedRangeAreNotPassedOver(t *testing.T) {
+	s, key := newBusyStore(t, 1, 8<<20), string(numberedKey(busyRows/8))
+	must(t, s.Range(2).Erase(0))
+	s.metas = []*Meta{{Range: describe(2, "", key)}, {Range: describe(3, key, "")}}
+	for _, meta := range s.metas {
+		treesOf(t, s.Store, meta.Range)
+	}
+	for range 100 {
+		s.round(200)
+	}
+	for range 2 { // each tree then has a file above its oldest
+		compactAll(t, s.Store, eager)
+		s.round(50)
+	}
+	compactAll(t, s.Store, eager)
+	if s.splitOrMerge(); len(s.metas) != 1 {
+		t.Fatal("the ranges have not merged")
+	}
+	s.round(busyRows)
+}
