@@ -75,13 +75,14 @@ func TestLongMergesLeaveAWorkerForTheRunsInMemory(t *testing.T) {
 func TestTheIndexesBorrowOnlyWhatTheJournalLeavesThem(t *testing.T) {
 	const memoryBytes = 4 << 30
 	s := &Store{cfg: Config{MemoryBytes: memoryBytes}}
+	s.SetPolicy(Policy{})
 	if budget := s.indexBudget(); budget < memoryBytes/4 {
 		t.Errorf("beside an empty journal, the indexes may have only %d bytes", budget)
 	}
 	for journalBytes := int64(0); journalBytes <= 2*memoryBytes/journalShare; journalBytes += 1 << 20 {
 		s.journalBytes.Store(journalBytes)
 		budget := s.indexBudget()
-		if budget < memoryBytes/indexShare || journalBytes+budget > memoryBytes/indexShare+2*memoryBytes/journalShare {
+		if budget < memoryBytes/indexShare || journalBytes+budget+s.recentBudget() > memoryBytes/indexShare+2*memoryBytes/journalShare {
 			t.Fatalf("beside a journal of %d bytes, the indexes may have %d", journalBytes, budget)
 		}
 	}

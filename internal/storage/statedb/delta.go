@@ -13,7 +13,7 @@ import (
 // Its encoding depends only on what was put, and not on the runs that the range already has. So two replicas that
 // apply the same entries to the same state pack the same bytes.
 type Delta struct {
-	layers [trees][]layer               // at most one each, in memory
+	layers [trees][]layer                // at most one each, in memory
 	hashes [trees]*[]sortedrun.ShortHash // of their keys; see recency.noteSaved
 
 	freed, newIDBytes int64 // see Range

@@ -14,7 +14,7 @@ import (
 // lookups is a batch of look-ups in the saved runs of a store's ranges.
 type lookups struct {
 	all     []sortedrun.Lookup // beyond their lengths, both slices are zero
-	targets []target // one for each
+	targets []target           // one for each
 	finder  sortedrun.Finder
 	// section keeps the runs in memory from being recycled, from the first search until the reset. Values may lie in them.
 	section       epoch.Section

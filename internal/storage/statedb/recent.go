@@ -112,7 +112,7 @@ func (s *Store) reviewRecentKeys(ranges []*Range) {
 		}
 	}
 	var totalRate int64
-	budget := s.cfg.MemoryBytes / recentShare
+	budget := s.recentBudget()
 	room := budget
 	each(func(c *recency, rate int64) { totalRate, room = totalRate+rate, room-c.keys.Load().Bytes() })
 	bytesPerRate := min(float64(sortedrun.RecentKeyBytes*reachReviews/fadeReviews), float64(budget*dividedPercent/100)/float64(totalRate+1))
@@ -123,6 +123,11 @@ func (s *Store) reviewRecentKeys(ranges []*Range) {
 	})
 }
 
+// recentBudget is the memory for the tables. They use what the journal could grow into, and give way when it does.
+func (s *Store) recentBudget() int64 {
+	return max(0, min(s.cfg.MemoryBytes/recentShare, 2*s.journalMemory()-s.journalBytes.Load()))
+}
+
 // resize brings the table near a size, as far as there is room, and returns by how many bytes it has grown.
 // A new table covers nothing, so one is kept unless it is far too large.
 func (c *recency) resize(wanted, room int64) (growth int64) {
@@ -130,7 +135,7 @@ func (c *recency) resize(wanted, room int64) (growth int64) {
 	had := keys.Bytes()
 	allowed := min(wanted, had+room)
 	switch {
-	case had > wanted*shrinkFactor, had == 0:
+	case had > wanted*shrinkFactor, had > wanted && room < 0, had == 0:
 		if keys = nil; allowed >= leastRecentBytes {
 			keys = sortedrun.NewRecentKeys(allowed, c.last)
 		}

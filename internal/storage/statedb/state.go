@@ -73,7 +73,7 @@ type Config struct {
 const (
 	journalShare  = 8   // beyond it the largest runs in memory go to files, and at twice that, writes are refused
 	indexShare    = 6   // beyond it the filters of old ids shrink, and then unused indexes go; see indexBudget
-	recentShare   = 16  // for the trees' tables of recent keys
+	recentShare   = 16  // for the trees' tables of recent keys; see recentBudget
 	recycledShare = 40  // beyond it the memory of old runs and indexes is left to the garbage collector
 	memtableShare = 128 // for each of Pebble's, of which there are mostly two
 )
