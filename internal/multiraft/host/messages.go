@@ -70,7 +70,7 @@ func (h *Host) deliver(m *replica.Message) {
 		h.tellKeysHeld(m)
 		return
 	case m.Kind == replica.KeysHeld && g != nil:
-		g.noteOffer(m.Descriptor)
+		g.departure.noteOffer(m.Descriptor)
 		return
 	case g == nil || g.self != m.To || g.wasDismissed.Load():
 		h.deliverToMissing(m, g)
@@ -153,9 +153,9 @@ func (g *group) take(m *replica.Message) {
 		}
 	case g.host.excuses.refuses(g.id, g.self, m.From):
 	case m.Kind == replica.Checksum:
-		g.collect(m.End.Index, m.Node, m.Number)
+		g.verifier.collect(m.End.Index, m.Node, m.Number)
 	case m.Kind == replica.Checksumming:
-		g.hearChecksumming(m.End.Index)
+		g.verifier.hearChecksumming(m.End.Index)
 	case m.Kind == replica.Diverged:
 		g.quarantine()
 	default:
