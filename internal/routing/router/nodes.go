@@ -48,6 +48,8 @@ type node struct {
 	// outlasts the call, so silence is noticed however soon each caller gives up.
 	owes    bool
 	askedAt time.Duration
+	// missedGlance means that it has answered no call since it left a glance waiting.
+	missedGlance bool
 	// redirects counts the copies that it has sent on, for ranges that it had led, since it last served one.
 	redirects int
 	// crawled is for how long its link had been crawling, when that was last asked.

@@ -64,6 +64,7 @@ type Config struct {
 	Runtime sched.Runtime
 	Ticks   *ticks.Heard // stamps the writes that have no stamp
 	Links   Links
+	Self    keyspace.NodeID // zero in a client
 
 	Timeout time.Duration // how long Submit keeps trying
 	// Beyond this many unfinished calls, or bytes in them, new ones end Overloaded.

@@ -240,7 +240,8 @@ func (n *node) becomeMember(m *core.Member) {
 	m.Admission.WatchFront(n.reactor.Delay)
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
 	n.redis.Open(resp.Node{
-		Router: m.Router, Cluster: m.Cluster, IDWindow: func() time.Duration { return m.Ticks.Reading().Window },
+		Router: m.Router, Glance: m.Router.Glance, Cluster: m.Cluster,
+		IDWindow: func() time.Duration { return m.Ticks.Reading().Window },
 	})
 	n.watchProblems(m)
 	n.forecastIDs(m)

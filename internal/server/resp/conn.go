@@ -154,7 +154,10 @@ func (c *conn) admitNext() (taken bool, _ error) {
 	if len(t.parts) > 0 && p.late(t) {
 		t.giveUp(c.untried(t, tooLate))
 	}
-	if !p.owed.any() && p.enter(t) {
+	if t.glances = c.mayGlance(t); !p.owed.any() && p.enter(t) {
+		if t.glances {
+			c.submitGlance(t)
+		}
 		return true, nil
 	}
 	jammed, err := c.readOn()

@@ -50,6 +50,7 @@ type task struct {
 	timeline
 
 	changedSession bool // so no refusal can stand for its reply
+	glances        bool // its parts are in no keyQueue yet; see glance.go
 
 	bytes      int  // that it has from the connection's account
 	claimed    bool // it has the connQuota's claims as well
@@ -67,6 +68,8 @@ type part struct {
 	slot    int   // its place in the request that carries it
 	needs   int   // the bytes of reply for which a read is waiting, or zero
 	look    lookState
+	// wasGlanced says that a glance has brought its result.
+	wasGlanced bool
 
 	status command.Status
 	reason string
@@ -114,12 +117,13 @@ type keyQueue struct {
 	inFlight     int   // how many of them, from the head, the call carries
 	retries      int   // of the call
 	parked       bool  // the head waits
+	isGlance     bool  // it has no key, and only carries firstTask's glance
 	unknownBytes int   // not zero while the call is a write whose outcome is unknown
 
 	// Those of the call's first part.
 	due       time.Time
 	login     *auth.Session
-	firstTask *task // only to be prefetched
+	firstTask *task // to be prefetched
 
 	// The call's Commands and Results lie here, unless it has several.
 	oneCommand [1]command.Command
@@ -177,6 +181,9 @@ func (p *pipeline) add(t *task) {
 	p.tail, t.waiting = t, len(t.parts)
 	p.parts += max(len(t.parts), 1)
 	p.bytes += t.bytes
+	if t.glances {
+		return
+	}
 	for i := range t.parts {
 		p.enqueue(&t.parts[i])
 	}
@@ -336,6 +343,10 @@ func prefetchQueues(calls []*command.Call) {
 
 // settle takes a key queue whose call has been answered.
 func (p *pipeline) settle(q *keyQueue) {
+	if q.isGlance {
+		p.settleGlance(q)
+		return
+	}
 	if q.unknownBytes > 0 {
 		p.settleUnknown(q)
 		return

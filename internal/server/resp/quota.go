@@ -71,7 +71,7 @@ func (p *pipeline) idle() bool { return p.head == nil && p.unwritten == 0 && !p.
 // enter adds t if there is memory for it. A connection that is idle always has: t's input was claimed as it was read.
 func (p *pipeline) enter(t *task) bool {
 	full := p.parts >= maxPendingParts || p.bytes >= maxPendingBytes
-	if p.head != nil && (full || t.lists() || p.head.lists()) || p.unwritten >= maxUnwrittenBytes {
+	if p.head != nil && (full || t.lists() || p.head.lists()) || p.isGlancing() || p.unwritten >= maxUnwrittenBytes {
 		return false
 	}
 	bytes, gets := t.measure()

@@ -48,6 +48,8 @@ type Node struct {
 		command.Submitter
 		router.Source
 	}
+	// Glance is router.Router's, or nil.
+	Glance func(router.Reads, command.Credential)
 	// Cluster is the cluster's id. INFO shows it, so that a client with several addresses can keep to one cluster.
 	Cluster uint64
 	// IDWindow returns the cluster's id window, or zero until the node has heard of it. INFO shows it, so that a
