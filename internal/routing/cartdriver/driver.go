@@ -38,6 +38,8 @@ type Config struct {
 	Runtime sched.Runtime
 	Workers sched.Pool
 	Router  Router
+	// Backlogged is router.Router's, or nil.
+	Backlogged func(cart *command.Command) bool
 	// RoundTrip returns that to the farthest neighbour. It must not block.
 	RoundTrip func() time.Duration
 	// MaxBytes is the memory of unsettled carts at which new ones are refused. Expiries wait at half of it.
@@ -164,11 +166,12 @@ func (d *Driver) Update(id keyspace.RangeID, updates []carts.Update, running car
 
 // Admit returns Done if a write to a cart may begin, and otherwise how to refuse it. A change that needs a range
 // which is known not to answer would only hold its other lines for nothing, and leave its caller in doubt.
+// One that needs a node which is far behind would put that node further behind.
 func (d *Driver) Admit(c *command.Command) (command.Status, command.Cause) {
 	switch {
 	case d.bytes.Load() > 2*d.cfg.MaxBytes, c.Op.Grows() && d.bytes.Load() > d.cfg.MaxBytes:
 		return command.Overloaded, command.Memory
-	case c.Op.Grows() && d.stalls.block(c):
+	case c.Op.Grows() && (d.stalls.block(c) || d.cfg.Backlogged != nil && d.cfg.Backlogged(c)):
 		return command.Overloaded, command.Unsettled
 	}
 	return command.Done, command.NoCause

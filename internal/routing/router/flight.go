@@ -276,6 +276,7 @@ func (r *Router) dispatch(w *work, f *Flight) {
 	f.out, f.sent, f.hint, f.forward = true, a.sent, 0, false
 	f.tries++
 	n.ask(a.sent)
+	r.noteBacklog(n, a.sent)
 	w.send(n.id, &a.Call)
 }
 

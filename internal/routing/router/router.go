@@ -73,12 +73,13 @@ type Config struct {
 
 // Router is a command.Submitter for every key. Its methods never block.
 type Router struct {
-	cfg       Config
-	spare     sync.Pool               // of flights
-	refreshed atomic.Pointer[refresh] // nil in a node
-	crowded   atomic.Bool             // is set by the start of a call, and cleared by a tick
-	table     table                   // guarded by mu, but for its guesses
-	nodes     nodes                   // guarded by mu
+	cfg          Config
+	spare        sync.Pool               // of flights
+	refreshed    atomic.Pointer[refresh] // nil in a node
+	crowded      atomic.Bool             // is set by the start of a call, and cleared by a tick
+	backlogUntil atomic.Int64            // until then, some node may be Backlogged
+	table        table                   // guarded by mu, but for its guesses
+	nodes        nodes                   // guarded by mu
 
 	// What comes above is seldom written, and what follows, by every call.
 	_         cpu.CacheLinePad

@@ -110,15 +110,19 @@ func (win *window) noteAnswer(now, sent time.Duration, ahead int) {
 	}
 }
 
+func (win *window) age(now time.Duration) {
+	if elapsed := now - win.agedAt; elapsed >= decayTime/16 {
+		kept := math.Exp(-float64(elapsed) / float64(decayTime))
+		win.served, win.refused, win.agedAt = win.served*kept, win.refused*kept, now
+	}
+}
+
 func (win *window) allows(rt sched.Runtime, now time.Duration) bool {
 	if now < win.limitedUntil && win.open >= win.maxOpen {
 		win.limited = true
 		return false
 	}
-	if elapsed := now - win.agedAt; elapsed >= decayTime/16 {
-		kept := math.Exp(-float64(elapsed) / float64(decayTime))
-		win.served, win.refused, win.agedAt = win.served*kept, win.refused*kept, now
-	}
+	win.age(now)
 	if now >= win.until {
 		win.refused = 0
 	}

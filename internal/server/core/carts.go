@@ -11,6 +11,6 @@ const cartsShare, leastCartBytes = 128, 4 << 20
 func (m *Member) newCartDriver(cfg Config) *cartdriver.Driver {
 	return cartdriver.New(cartdriver.Config{
 		Runtime: cfg.Runtime, Workers: m.Workers, Router: m.Router, RoundTrip: m.Liveness.Farthest,
-		MaxBytes: max(cfg.Host.MemoryBytes/cartsShare, leastCartBytes),
+		Backlogged: m.Router.Backlogged, MaxBytes: max(cfg.Host.MemoryBytes/cartsShare, leastCartBytes),
 	})
 }
