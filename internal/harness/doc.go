@@ -9,6 +9,7 @@
 //   - redisconn connects bench and chaos to the Redis port.
 //   - translate puts commands into the form of the public APIs, for bench and chaos.
 //   - fakes3 is a bucket in memory, whose replies can be cut or stalled.
+//   - overload makes a reactor seem overloaded, for the tests of its protocols.
 //   - knownissue marks the tests of open bugs as expected to fail.
 //   - layers tests that imports run downwards.
 //

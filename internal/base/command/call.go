@@ -111,14 +111,7 @@ func (q *Request) MayFree() bool {
 
 // HighPriority reports whether q should be served first when not all can be: it ends or
 // prolongs a hold, settles a write that is in doubt, or is the cluster's own.
-func (q *Request) HighPriority() bool {
-	for i := range q.Commands {
-		if q.Commands[i].Op.Urgent() {
-			return true
-		}
-	}
-	return q.Resent
-}
+func (q *Request) HighPriority() bool { return q.Rank() >= Ending }
 
 // MaxReplyBytes returns the bytes that the asker has for q's answer.
 func (q *Request) MaxReplyBytes() (bytes int) {
@@ -302,6 +295,8 @@ type Call struct {
 	Impatient bool
 	// Forward asks a node that would redirect this copy to pass it on instead, since its sender cannot reach the leader.
 	Forward bool
+	// Direct says that the call has come straight from a Go client, so no node has admitted it yet.
+	Direct bool
 	// BacklogMillis is for how long the node had been working through its connection's input when it came to this call.
 	BacklogMillis uint16
 

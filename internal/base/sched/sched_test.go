@@ -231,7 +231,7 @@ func TestNothingDeferredWaitsForAWorkerInALongTask(t *testing.T) {
 
 func TestAnAwaitedTaskKeepsToItsLongestTurn(t *testing.T) {
 	rt := new(busy)
-	yield := sched.YieldSparinglyWithin(rt, 2*time.Millisecond)
+	yield := sched.YieldSparinglyWithin(rt, func() time.Duration { return 2 * time.Millisecond })
 	for range 100 {
 		yield()
 		rt.now += time.Millisecond

@@ -112,17 +112,19 @@ func (w *Wheel) turn() {
 // YieldSparingly returns a Yield for one long task that somebody waits for. On a busy node each
 // Yield lasts as long as all other work takes to go round, which leaves the task a few
 // hundredths of a processor. This one lets the task run three times as long as it last waited.
-func YieldSparingly(rt Runtime) func() { return YieldSparinglyWithin(rt, math.MaxInt64) }
+func YieldSparingly(rt Runtime) func() {
+	return YieldSparinglyWithin(rt, func() time.Duration { return math.MaxInt64 })
+}
 
 // YieldSparinglyWithin is YieldSparingly for a task that may run for at most so long between two yields.
 // Tasks without such a bound wait for each other, and so lengthen each other's turns until Go preempts them.
-func YieldSparinglyWithin(rt Runtime, longestTurn time.Duration) func() {
+func YieldSparinglyWithin(rt Runtime, longestTurn func() time.Duration) func() {
 	var next time.Duration
 	return func() {
 		if before := rt.Now(); before >= next {
 			rt.Yield()
 			after := rt.Now()
-			next = after + min(3*(after-before), longestTurn)
+			next = after + min(3*(after-before), longestTurn())
 		}
 	}
 }

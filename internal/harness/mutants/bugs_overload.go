@@ -3,10 +3,10 @@ package main
 // These keep a node that has fallen behind from catching up. None changes an answer.
 var _ = register([]bug{
 	{name: "limit-starves-its-node", unit: "multiraft/admission", edits: []edit{
-		{"multiraft/admission/limit.go", "l.rate*(leastWork-standing.diskWait).Seconds()", "0*l.rate"},
+		{"multiraft/admission/limit.go", "l.rate*(work-standing.diskWait).Seconds()", "0*l.rate*work.Seconds()"},
 	}},
 	{name: "backlog-is-never-refused", unit: "multiraft/admission", edits: []edit{
-		{"multiraft/admission/limit.go", " && int64(call.BacklogMillis) <= b.backlogMillis", ""},
+		{"multiraft/admission/limit.go", " && int64(backlogMillis) <= b.backlogMillis", ""},
 	}},
 	{name: "busy-range-stays-with-raft", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/proposer.go", " || r.leaderFast.awaitsCommit()", ""},

@@ -3,7 +3,7 @@
 // A node has one Controller. It times how long tasks wait for the node's processors and workers, and while that is
 // too long it limits the node's two queues: the calls under way, and the input that is unread. It also bounds the
 // memory of the calls that wait in ranges. Whoever is refused for the load sends less: see package router.
-// New work is refused first, then the endings of carts and holds, and never what a cart that was accepted still needs.
+// Commands are refused in the order of their command.Rank.
 //
 // It turns away only a copy of a call that has not been proposed, and that copy never will be. So the clock decides
 // how much is refused, and never whether an answer is true. Refuse also counts what others turn away.
@@ -21,14 +21,16 @@ import (
 const (
 	samplePeriod = 5 * time.Millisecond
 	// mostRefusals for each call that is admitted are all that the wait of input can bring about; see WatchFront.
-	mostRefusals = 2
+	// Callers who try three times bring about ten, if they offer four times what the node serves.
+	mostRefusals = 12
 )
 
 // Stage is a place where calls are admitted. Each has its own count of them, and its own limit.
 type Stage int
 
 const (
-	// Routing is the calls that the node takes from Redis and gRPC clients, for any leader. They need only its processors.
+	// Routing is the calls that the node takes from Redis and gRPC clients, for any leader. They need only its
+	// processors. A port asks as soon as it knows a command's name, so that a refusal costs a small part of an answer.
 	Routing Stage = iota
 	// Serving is the calls to the ranges that it leads. They may need its disk too.
 	Serving
@@ -76,7 +78,7 @@ func New(cfg Config) *Controller {
 }
 
 // WatchRanges adds to the delay of Serving the waits in the pools whose tasks may wait for the disk. followersBehind
-// reports whether the node's followers have so much to apply that they compete for its processors. It must be cheap.
+// reports whether the node's followers have much to apply. It must be cheap.
 func (c *Controller) WatchRanges(followersBehind func() bool, diskPools ...sched.Pool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -130,11 +132,12 @@ func (c *Controller) Refused(status command.Status) uint64 { return c.refused[st
 
 // Quota is what a stage has left for one batch of calls. It has no lock of its own.
 type Quota struct {
-	controller      *Controller
-	stage           Stage
-	bounds          bounds
-	underWay, taken int64
-	refused         uint64
+	controller       *Controller
+	stage            Stage
+	bounds           bounds
+	underWay, taken  int64
+	credit, favoured int64 // the limit's when the quota was opened, and the reserves that have used some
+	refused          uint64
 }
 
 // Open returns the quota beside so many calls that are under way. It must be closed. A nil Controller admits all.
@@ -148,29 +151,42 @@ func (c *Controller) Open(stage Stage, underWay int64) Quota {
 		c.sample(now)
 		c.mu.Unlock()
 	}
-	return Quota{controller: c, stage: stage, bounds: l.inForce(), underWay: underWay}
+	return Quota{controller: c, stage: stage, bounds: l.inForce(), underWay: underWay, credit: l.credit.Load()}
 }
 
-// Take reports whether a call may begin.
+// Arrival is what admission goes by, of a command that has come.
+type Arrival struct {
+	Rank command.Rank
+	// BacklogMillis is for how long the node had been working through its connection's input when it came to the command.
+	BacklogMillis uint16
+	// Routed says that some node's Routing has admitted the command already, or that a node has made it.
+	Routed bool
+}
+
+// Take reports whether a command may begin.
 //
 // A cart is admitted as a whole, when its caller's command is. The writes that its driver then makes are never refused
-// for the load, since they would only come again. They take the place of new calls, and so slow the node's intake.
-// A caller's command of high priority is refused only behind far longer queues than a new one.
-func (q *Quota) Take(call *command.Call) bool {
-	ahead := q.underWay + q.taken
-	if q.bounds.allow(call, ahead) || isOwed(call) || call.HighPriority() && q.bounds.widened().allow(call, ahead) {
-		q.taken++
-		return true
+// for the load. They take the place of new commands, and so slow the node's intake. An ending is refused only behind
+// far longer queues than a new command, and so are a few reserves: see callsPerFavour.
+func (q *Quota) Take(a Arrival) bool {
+	ahead, usual := q.underWay+q.taken, q.bounds
+	if a.Routed {
+		usual = usual.widened(routedFactor)
 	}
-	q.refused++
-	return false
+	switch {
+	case a.Rank == command.Owed, usual.allow(a.BacklogMillis, ahead):
+	case a.Rank == command.Ending && usual.widened(endingFactor).allow(a.BacklogMillis, ahead):
+	case a.Rank == command.Reserving && q.mayFavour() && usual.widened(endingFactor).allow(a.BacklogMillis, ahead):
+		q.favoured++
+	default:
+		q.refused++
+		return false
+	}
+	q.taken++
+	return true
 }
 
-// isOwed reports whether a call is a driver's write for something that has been accepted already.
-func isOwed(call *command.Call) bool {
-	op := call.Commands[0].Op
-	return op.Internal() && op.Writes()
-}
+func (q *Quota) mayFavour() bool { return q.credit+q.taken >= (q.favoured+1)*callsPerFavour }
 
 // Close tells the Controller what was done with the quota.
 func (q *Quota) Close() {
@@ -180,11 +196,14 @@ func (q *Quota) Close() {
 	}
 	l := &c.limits[q.stage]
 	l.admitted.Add(q.taken)
+	if change := min(q.taken-q.favoured*callsPerFavour, mostCredit-q.credit); change != 0 {
+		l.credit.Add(change)
+	}
 	if q.refused == 0 {
 		return
 	}
 	l.refusingUntil.Store(int64(c.rt.Now() + staysInForce))
-	if q.stage == Routing { // a router finishes its calls itself
+	if q.stage == Routing { // a port words its refusals itself
 		c.refused[command.Overloaded].Add(q.refused)
 	}
 }

@@ -38,8 +38,10 @@ func callOf(op command.Op, value string) *command.Call {
 	return &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, Value: value}}}}
 }
 
+func arrivalOf(op command.Op) Arrival { return Arrival{Rank: op.Rank()} }
+
 // offer asks each stage, a thousand times in a second, for one more call beside those under way. It returns the last answers.
-func (n *node) offer(call *command.Call, underWay int64) (admitted [stages]bool) {
+func (n *node) offer(call Arrival, underWay int64) (admitted [stages]bool) {
 	for range 1000 {
 		for stage := range stages {
 			quota := n.Open(stage, underWay)
@@ -52,7 +54,7 @@ func (n *node) offer(call *command.Call, underWay int64) (admitted [stages]bool)
 }
 
 func TestOnlyTheStagesThatWaitForAPoolAreLimitedByIt(t *testing.T) {
-	n, read := newNode(), callOf(command.StockGet, "")
+	n, read := newNode(), arrivalOf(command.StockGet)
 	for _, c := range []struct {
 		main, disk time.Duration
 		want       [stages]bool
@@ -91,7 +93,7 @@ func TestAStuckRangeLeavesMemoryForOthersAndLargeWritesForStock(t *testing.T) {
 }
 
 func TestConnectionsThatWaitForTheirTurnsLimitEveryStage(t *testing.T) {
-	n, read := newNode(), callOf(command.StockGet, "")
+	n, read := newNode(), arrivalOf(command.StockGet)
 	n.WatchFront(func() time.Duration { return 3 * target })
 	if got := n.offer(read, 4*burstCalls); got != [stages]bool{} {
 		t.Errorf("the stages admit %v", got)
@@ -100,8 +102,8 @@ func TestConnectionsThatWaitForTheirTurnsLimitEveryStage(t *testing.T) {
 
 // The clients keep their pipelines full, so their connections wait for as long whatever the node answers.
 func TestConnectionsThatAlwaysWaitCannotHaveNearlyEverythingRefused(t *testing.T) {
-	const readEachMillisecond, millisecondsEach = 100, 30
-	n, read := newNode(), callOf(command.StockGet, "")
+	const readEachMillisecond, millisecondsEach = 1000, 30
+	n, read := newNode(), arrivalOf(command.StockGet)
 	n.WatchFront(func() time.Duration { return 3 * target })
 	var begun [millisecondsEach]int64
 	var underWay, admitted int64
@@ -120,28 +122,60 @@ func TestConnectionsThatAlwaysWaitCannotHaveNearlyEverythingRefused(t *testing.T
 		}
 		n.Run(time.Millisecond)
 	}
-	if percent := admitted / 1000; percent < 25 || percent > 45 {
+	if percent := admitted / (10 * readEachMillisecond); percent < 6 || percent > 10 {
 		t.Errorf("%d%% of the last second's calls were admitted", percent)
 	}
 }
 
-func TestNewCartsAreRefusedFirstAndTheDriversWritesNever(t *testing.T) {
+func TestNewCommandsAreRefusedFirstAndTheDriversWritesNever(t *testing.T) {
 	n := newNode()
 	n.main.wait = 3 * target
-	n.offer(callOf(command.CartReserve, ""), 4*burstCalls)
+	n.offer(arrivalOf(command.CartReserve), 4*burstCalls)
 	for _, c := range []struct {
 		op     command.Op
 		behind int64 // the fewest of the queues below behind which it is refused, or zero
 	}{
-		{command.CartReserve, 2 * leastCalls}, {command.CartPeek, 100 * leastCalls},
+		{command.StockAdd, 2 * leastCalls}, {command.CartPeek, 100 * leastCalls},
 		{command.CartCommit, 100 * leastCalls}, {command.CartRelease, 100 * leastCalls},
 		{command.CartLine, 0}, {command.CartNote, 0}, {command.CartTend, 0}, {command.StockSettle, 0},
 	} {
 		for _, underWay := range []int64{leastCalls / 2, 2 * leastCalls, 3 * leastCalls, 100 * leastCalls} {
 			quota := n.Open(Serving, underWay)
-			if want := c.behind == 0 || underWay < c.behind; quota.Take(callOf(c.op, "")) != want {
+			if want := c.behind == 0 || underWay < c.behind; quota.Take(arrivalOf(c.op)) != want {
 				t.Errorf("op %d behind %d calls: admitted is not %v", c.op, underWay, want)
 			}
 		}
+	}
+}
+
+// Each batch finds room for 128 more calls, and is offered 1,024 of which every other is a reserve.
+func TestReservesAreFavouredButCannotShutOutReads(t *testing.T) {
+	n := newNode()
+	n.main.wait = 3 * target
+	n.offer(arrivalOf(command.StockGet), 4*burstCalls)
+	var admitted [command.Reserving + 1]int
+	for range 100 {
+		quota := n.Open(Serving, leastCalls/2)
+		for i := range 1024 {
+			if rank := command.Rank(i % 2); quota.Take(Arrival{Rank: rank}) {
+				admitted[rank]++
+			}
+		}
+		quota.Close()
+	}
+	reads, reserves := admitted[command.Ordinary], admitted[command.Reserving]
+	if paid, earned := (reserves-reads)*callsPerFavour, reads+reserves; paid < earned-mostCredit || paid > earned+mostCredit {
+		t.Errorf("%d reads and %d reserves were admitted", reads, reserves)
+	}
+}
+
+func TestACallThatHasBeenRoutedIsRefusedAfterOneThatHasNot(t *testing.T) {
+	n := newNode()
+	n.main.wait = 3 * target
+	n.offer(arrivalOf(command.StockGet), 4*burstCalls)
+	near, far := n.Open(Serving, leastCalls*3/2), n.Open(Serving, 3*leastCalls)
+	got := [...]bool{near.Take(Arrival{}), near.Take(Arrival{Routed: true}), far.Take(Arrival{Routed: true})}
+	if got != [...]bool{false, true, false} {
+		t.Errorf("a direct call, a routed one and one behind a far longer queue are admitted: %v", got)
 	}
 }

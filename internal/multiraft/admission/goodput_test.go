@@ -65,7 +65,7 @@ func (n *busyNode) read() (admitted int64, refused int) {
 	if n.counted <= 0 {
 		n.counted, n.countedAt = int(n.unread), n.Now()
 	}
-	call, calls := callOf(command.StockGet, ""), min(int(n.unread), roundCalls)
+	call, calls := arrivalOf(command.StockGet), min(int(n.unread), roundCalls)
 	call.BacklogMillis = uint16((n.Now() - n.countedAt).Milliseconds())
 	n.unread, n.counted, n.rounds = n.unread-float64(calls), n.counted-calls, n.rounds+1
 
@@ -95,7 +95,7 @@ func TestAnOverloadedNodeKeepsItsInputShortAndGoesOnServing(t *testing.T) {
 }
 
 func TestOnlyTheConnectionWithABacklogIsRefused(t *testing.T) {
-	n, prompt := newNode(), callOf(command.StockGet, "")
+	n, prompt := newNode(), arrivalOf(command.StockGet)
 	n.main.wait = 3 * target
 	n.offer(prompt, leastCalls-1)
 	for range 1000 { // so that the floor rises
@@ -106,7 +106,7 @@ func TestOnlyTheConnectionWithABacklogIsRefused(t *testing.T) {
 		quota.Close()
 		n.Run(time.Millisecond)
 	}
-	late, lateRelease := callOf(command.StockGet, ""), callOf(command.Release, "")
+	late, lateRelease := arrivalOf(command.StockGet), arrivalOf(command.Release)
 	late.BacklogMillis = uint16(leastPatience.Milliseconds()) + 1
 	lateRelease.BacklogMillis = late.BacklogMillis
 	quota := n.Open(Serving, 2*leastCalls)
@@ -152,7 +152,7 @@ func TestALimitOutlastsTheThrottlesOfItsRouters(t *testing.T) {
 	n := newBusyNode()
 	n.run(1.5, 3*time.Second)
 	n.run(0.6, 500*time.Millisecond)
-	late := callOf(command.StockGet, "")
+	late := arrivalOf(command.StockGet)
 	late.BacklogMillis = 100
 	if quota := n.Open(Serving, 2*leastCalls); quota.Take(late) {
 		t.Error("the node has forgotten its overload")

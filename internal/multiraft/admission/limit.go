@@ -4,8 +4,6 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
-
-	"github.com/larchkv/larch/internal/base/command"
 )
 
 const (
@@ -15,7 +13,8 @@ const (
 	// hiccup is the longest pause whose backlog of calls may all be under way together.
 	hiccup = 90 * time.Millisecond
 	// leastWork is how long the calls last that may be under way, however long tasks have waited for the processors.
-	leastWork = 60 * time.Millisecond
+	// leastWorkBehind replaces it while followers are behind. Any less would make the batches small, and so dear.
+	leastWork, leastWorkBehind = 60 * time.Millisecond, 35 * time.Millisecond
 	// The node's patience is for how long it serves the input that it has found in a socket, before it refuses the
 	// rest. That begins at mostPatience, so that a node which has stood still can catch up.
 	leastPatience, mostPatience = 15 * time.Millisecond, 500 * time.Millisecond
@@ -24,8 +23,13 @@ const (
 	// burstCalls may be under way on a node that has been idle, however long they wait at first.
 	burstCalls = 1024
 
-	// priorityFactor widens the bounds for a call of high priority. New calls alone never fill that much.
-	priorityFactor = 4
+	// endingFactor widens the bounds for an ending. New calls alone never fill that much.
+	endingFactor = 4
+	// routedFactor widens them for a call that has been routed, so that the excess is refused before that is paid for.
+	routedFactor = 2
+	// A refused reserve may lose a sale, and a refused read only a line of a page. So for each callsPerFavour that are
+	// admitted, one more reserve may have an ending's bounds. If all reserves had, they would leave no time for any read.
+	callsPerFavour, mostCredit = 32, 32 * callsPerFavour
 
 	// A limit changes by a factor of e in no less than responseTime. While it is in force it grows slowGrowth times
 	// more slowly, since the short queues are then its own doing, and the excess is still waiting to come.
@@ -42,17 +46,17 @@ const (
 // bounds are the queues behind which a call is refused.
 type bounds struct {
 	calls         int64 // under way
-	backlogMillis int64 // see command.Call.BacklogMillis
+	backlogMillis int64 // see Arrival
 }
 
 var unbounded = bounds{math.MaxInt32, math.MaxInt32}
 
-func (b bounds) allow(call *command.Call, callsAhead int64) bool {
-	return callsAhead < leastCalls || callsAhead < b.calls && int64(call.BacklogMillis) <= b.backlogMillis
+func (b bounds) allow(backlogMillis uint16, callsAhead int64) bool {
+	return callsAhead < leastCalls || callsAhead < b.calls && int64(backlogMillis) <= b.backlogMillis
 }
 
-func (b bounds) widened() bounds {
-	return bounds{b.calls * priorityFactor, b.backlogMillis * priorityFactor}
+func (b bounds) widened(factor int64) bounds {
+	return bounds{b.calls * factor, b.backlogMillis * factor}
 }
 
 // reading is what one sample has shown of the waits that a stage's calls meet.
@@ -85,12 +89,12 @@ func (s *standingWait) follow(wait, elapsed time.Duration) time.Duration {
 // tens of milliseconds of work, and a call is refused only when others can use its processor. See
 // journal/refusing-without-idling.md.
 //
-// Followers that are far behind can always use it. Most of a write's cost is theirs, and comes after its answer, so
-// they fall ever further behind unless the node takes less. The bounds then have no such floor. See
-// journal/admitting-carts.md.
+// Most of a write's cost is its followers', and comes after its answer. While they are behind, the overload is thus
+// real, and the floor is lower. See journal/refusing-at-the-door.md.
 type limit struct {
 	calls, backlogMillis atomic.Int64 // the bounds in force
 	refusingUntil        atomic.Int64
+	credit               atomic.Int64 // admitted calls that have yet to pay for a favour; see callsPerFavour
 	// These are since the last sample.
 	underWay, admitted atomic.Int64
 
@@ -135,11 +139,12 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 // boundsFor takes the waits that are standing.
 func (l *limit) boundsFor(standing reading) bounds {
 	ceiling := max(burstCalls, l.open+l.rate*hiccup.Seconds())
-	// A queue for the disk is work in hand, however few calls are in it.
-	floor := max(leastCalls, l.rate*(leastWork-standing.diskWait).Seconds())
+	work := leastWork
 	if standing.followersBehind {
-		floor = leastCalls
+		work = leastWorkBehind
 	}
+	// A queue for the disk is work in hand, however few calls are in it.
+	floor := max(leastCalls, l.rate*(work-standing.diskWait).Seconds())
 	calls, patience := int64(max(floor, l.share*ceiling)), time.Duration(l.share*float64(mostPatience))
 	switch {
 	case standing.refusesEnough:

@@ -4,3 +4,6 @@ package admission
 func (c *Controller) Shedding() bool {
 	return c.limits[Serving].refusing(c.rt.Now())
 }
+
+// Refusing reports whether any command has been so, be it only one that the node would have had to route.
+func (c *Controller) Refusing() bool { return c.Shedding() || c.limits[Routing].refusing(c.rt.Now()) }

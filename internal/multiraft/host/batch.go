@@ -159,7 +159,7 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 		b.refuse(c, command.Unavailable, command.NoCause)
 	case b.refusesNewCommand(v.group, c), h.refusesCart(c):
 	case isChore(c) && b.holdsForTurn(c):
-	case b.quota.Take(c):
+	case b.quota.Take(admission.Arrival{Rank: c.Rank(), BacklogMillis: c.BacklogMillis, Routed: !c.Direct}):
 		c.AdmittedAt = b.now
 		return true
 	case v.group.leaderNode() == 0 || h.Health().Unfit():

@@ -304,7 +304,7 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 		pools: newPools(&cfg), admission: cfg.Admission,
 		wheel: sched.NewWheel(rt, 50*time.Millisecond),
 	}
-	h.admission.WatchRanges(h.isFarBehind, h.pools.apply, h.pools.fetch)
+	h.admission.WatchRanges(h.followersLag, h.pools.apply, h.pools.fetch)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.applyQueue.host, h.comparisons.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h

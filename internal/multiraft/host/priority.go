@@ -16,9 +16,21 @@ import (
 // farBehindBytes is the backlog of entries from which a node's followers compete.
 const farBehindBytes = 4 << 20
 
-// longestFollowerTurn bounds what each step of a caller's command waits for a follower that competes. If the followers
-// need more than such turns give them, admission makes room by taking fewer calls.
-const longestFollowerTurn = 2 * time.Millisecond
+// Each step of a caller's command waits for the turn of a follower that competes, so that is usualFollowerTurn at most.
+// On a node that refuses commands, the followers would never catch up by such turns. Theirs then grow by a millisecond
+// for each turnGrowthBytes of backlog, until they take enough of the processors from new commands.
+const (
+	usualFollowerTurn, longestFollowerTurn = 2 * time.Millisecond, 8 * time.Millisecond
+	turnGrowthBytes                        = 1 << 20
+)
+
+func followerTurn(backlogBytes int64, isRefusing bool) time.Duration {
+	if !isRefusing {
+		return usualFollowerTurn
+	}
+	growth := time.Duration(max(backlogBytes-farBehindBytes, 0)) * time.Millisecond / turnGrowthBytes
+	return min(usualFollowerTurn+growth, longestFollowerTurn)
+}
 
 // behindPool has the workers with which they do. Most nodes never need those, so they are started on first use.
 type behindPool struct {
@@ -32,6 +44,9 @@ func (b *behindPool) get(h *Host) sched.Pool {
 }
 
 func (h *Host) isFarBehind() bool { return h.memory.applyBacklog.Load() > farBehindBytes }
+
+// followersLag is true from well below farBehindBytes, around which the backlog of an overloaded node hovers.
+func (h *Host) followersLag() bool { return h.memory.applyBacklog.Load() > farBehindBytes/2 }
 
 // lowPriority reports whether the replica is a follower, and has no callers left from a leadership of its own.
 func (a *applier) lowPriority() bool { return a.group.follows() && a.group.share.Idle() }
@@ -76,7 +91,9 @@ func (a *applier) makeWay() (writes int) {
 		return lowPriorityWrites
 	case !a.leads() && a.group.share.Idle():
 		if a.yieldSparingly == nil {
-			a.yieldSparingly = sched.YieldSparinglyWithin(rt, longestFollowerTurn)
+			a.yieldSparingly = sched.YieldSparinglyWithin(rt, func() time.Duration {
+				return followerTurn(h.memory.applyBacklog.Load(), h.admission.Refusing())
+			})
 		}
 		a.yieldSparingly()
 	}

@@ -44,7 +44,8 @@ type ServerConfig struct {
 	// MaxWaitingBytes bounds the calls that wait for that. Zero leaves it to the owner, which can stop reading.
 	MaxWaitingBytes int
 
-	// Prompt has replies wait for no round, where the owner has its own way to make them share packets.
+	// Prompt has replies wait for no round, where the owner has its own way to make them share packets. Its calls
+	// are then not counted towards the rounds either.
 	Prompt bool
 	Wake   sched.Waker // must lead to a Flush
 }
@@ -178,7 +179,9 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 		s.cfg.Wake.Wake()
 		return nil
 	}
-	s.cfg.Rounds.Count(len(calls))
+	if !s.cfg.Prompt {
+		s.cfg.Rounds.Count(len(calls))
+	}
 	s.submit(calls, m.pinned)
 	return nil
 }

@@ -73,7 +73,6 @@ func New(cfg Config) *Links {
 
 // Send implements router.Links.
 func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
-	l.cfg.Rounds.Count(len(calls))
 	if node == l.cfg.Self {
 		l.cfg.Host.Submit(calls)
 	} else {
@@ -86,6 +85,7 @@ func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 // reply still tells the fate of one copy.
 func (l *Links) Submit(calls []*command.Call) {
 	for _, c := range calls {
+		c.Direct = true
 		if c.Forward {
 			c.Caller = onward{l, c.Caller}
 		}

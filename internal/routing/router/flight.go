@@ -9,7 +9,6 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
@@ -177,10 +176,10 @@ func resumes(c *command.Call) bool {
 	return c.Writes() && (c.Resent || c.Token != command.Token{} && !c.Forward)
 }
 
-func (r *Router) admit(w *work, f *Flight, quota *admission.Quota) {
+func (r *Router) admit(w *work, f *Flight) {
 	c := f.call
 	bytes, arrived, resumed := f.bytes, f.arrival, resumes(c)
-	if refusal := r.checkStart(f, resumed, quota); refusal.status != command.Done {
+	if refusal := r.checkStart(f); refusal.status != command.Done {
 		if resumed && refusal.status != command.Invalid {
 			refusal.status = command.Unknown
 		}
@@ -214,17 +213,14 @@ func (r *Router) admit(w *work, f *Flight, quota *admission.Quota) {
 }
 
 // checkStart returns why a call may not begin, or the status Done.
-func (r *Router) checkStart(f *Flight, resumed bool, quota *admission.Quota) outcome {
-	switch c := f.call; {
+func (r *Router) checkStart(f *Flight) outcome {
+	switch {
 	case f.invalid != nil:
 		return outcome{status: command.Invalid, reason: f.invalid.Error()}
 	case r.closed:
 		return closed
 	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+f.bytes > r.cfg.MaxBytes:
 		return tooManyCalls
-	case resumed || c.System():
-	case !c.WaitOnOverload && !quota.Take(c):
-		return overloaded
 	}
 	return outcome{status: command.Done}
 }
@@ -517,7 +513,7 @@ func (r *Router) retry(w *work, f *Flight, to *target) {
 // awaitLeader is for when there is nobody to ask just now.
 // On a node, a large write holds memory that those of other ranges need, so it does not wait for one that is down.
 func (r *Router) awaitLeader(w *work, f *Flight) {
-	if f.call.Impatient || r.admission != nil && f.largeBytes() > 0 && r.table.find(&f.call.Request).down(r.now(w)) {
+	if f.call.Impatient || r.cfg.Self != 0 && f.largeBytes() > 0 && r.table.find(&f.call.Request).down(r.now(w)) {
 		r.giveUp(w, f)
 	} else {
 		r.pause(w, f)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
@@ -80,8 +79,7 @@ func (r *Router) attend() {
 	for r.inbox.top.Load() != nil && r.mu.TryLock() {
 		w := spareWork.Get().(*work)
 		r.drain(w)
-		r.mu.Unlock()
-		r.carryOut(w)
+		r.unlockAndCarryOut(w)
 	}
 }
 
@@ -112,9 +110,8 @@ func warmUp(first *event) (rest *event) {
 }
 
 func (r *Router) drain(w *work) {
-	var quota admission.Quota
 	e := r.inbox.takeAll()
-	for cold, opened := e, false; e != nil; {
+	for cold := e; e != nil; {
 		if e == cold {
 			cold = warmUp(e)
 		}
@@ -124,13 +121,9 @@ func (r *Router) drain(w *work) {
 		case this.answered != nil:
 			r.take(w, this.answered)
 		case this.started != nil:
-			if !opened {
-				quota, opened = r.admission.Open(admission.Routing, int64(len(r.flights))), true
-			}
-			r.admit(w, this.started, &quota)
+			r.admit(w, this.started)
 		case f != nil && f.serial == this.cancelled.serial:
 			r.giveUp(w, f)
 		}
 	}
-	quota.Close()
 }

@@ -110,3 +110,28 @@ func TestANodeThatHasJustCaughtUpIsNotFlooded(t *testing.T) {
 		t.Errorf("after 600 ms without a refusal, it was sent only %d calls", sent)
 	}
 }
+
+func TestAThrottlePassesMoreReservesThanReads(t *testing.T) {
+	const capacity, offered = 10, 50
+	quota, sent := 0, map[command.Op]int{}
+	w := newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+		sent[c.Commands[0].Op]++
+		if quota--; quota >= 0 {
+			done(c)
+		} else {
+			c.Fail(command.Overloaded, command.NodeLoad)
+		}
+	})
+	for range 2000 {
+		quota = capacity
+		for range offered {
+			reserve := w.call("k", command.Reserve)
+			reserve.Commands[0] = command.Command{Op: command.Reserve, ID: "hold", N: 1, M: 1000}
+			w.Submit([]*command.Call{&reserve.Call, &w.call("k", command.StockGet).Call})
+		}
+		w.pass(time.Millisecond)
+	}
+	if reads, reserves := sent[command.StockGet], sent[command.Reserve]; 3*reserves < 4*reads || reserves > 2*reads {
+		t.Errorf("%d reads and %d reserves were sent", reads, reserves)
+	}
+}

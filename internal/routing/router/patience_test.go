@@ -8,8 +8,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/routing/router"
 )
 
@@ -142,27 +140,23 @@ func (w *world) submitLarge() *outcome {
 	return o
 }
 
-// atOnce is a pool that is never busy.
-type atOnce struct{}
-
-func (atOnce) Submit(t sched.Task) { t.Run() }
-
 func TestANodesLargeWriteWaitsOutAnElectionButNotARangeThatIsDown(t *testing.T) {
 	var w *world
 	var ledFrom time.Duration
-	w = newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+	serve := func(n keyspace.NodeID, c *command.Call) {
 		if w.now < ledFrom {
 			c.Finish(command.Unavailable)
 		} else {
 			led(1, n, c)
 		}
-	})
+	}
+	w = newWorld(router.Config{}, serve)
 	ledFrom = w.now + 4*time.Second
 	inClient := w.submitLarge()
 	w.pass(router.DefaultTimeout)
 	inClient.want(t, command.Done)
 
-	w.SetAdmission(admission.New(admission.Config{Runtime: w, Main: atOnce{}}))
+	w = newWorld(router.Config{Self: 1}, serve)
 	ledFrom = w.now + 1500*time.Millisecond
 	inElection := w.submitLarge()
 	w.pass(2 * time.Second)

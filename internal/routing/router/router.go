@@ -25,7 +25,6 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
-	"github.com/larchkv/larch/internal/multiraft/admission"
 )
 
 // Defaults for Config.
@@ -82,14 +81,14 @@ type Router struct {
 	nodes        nodes                   // guarded by mu
 
 	// What comes above is seldom written, and what follows, by every call.
-	_         cpu.CacheLinePad
-	inbox     inbox
-	mu        sync.Mutex
-	token     command.Token         // the last one given out
-	flights   []*Flight             // every unfinished call
-	bytes     int                   // in them
-	admission *admission.Controller // nil in a client
-	closed    bool
+	_        cpu.CacheLinePad
+	inbox    inbox
+	mu       sync.Mutex
+	token    command.Token // the last one given out
+	flights  []*Flight     // every unfinished call
+	bytes    int           // in them
+	underWay atomic.Int64  // len(flights), for readers without the lock
+	closed   bool
 
 	answeredAt time.Duration // when any node last replied
 
@@ -122,12 +121,8 @@ func (r *Router) SetNear(ids []keyspace.NodeID) {
 	r.table.near = slices.Clone(ids)
 }
 
-// SetAdmission has a node's Router refuse new calls while the node is overloaded, be it only by routing them.
-func (r *Router) SetAdmission(c *admission.Controller) {
-	r.mu.Lock()
-	defer r.unlock()
-	r.admission = c
-}
+// UnderWay counts the unfinished calls. It needs no lock.
+func (r *Router) UnderWay() int64 { return r.underWay.Load() }
 
 // Learn takes in a range, the directory's included, for those keys of which nothing newer is known.
 func (r *Router) Learn(d *keyspace.Descriptor) {
@@ -162,12 +157,10 @@ func (r *Router) Submit(calls []*command.Call) {
 		w.starting = append(w.starting, r.newFlight(c, cmp.Or(c.Timeout, r.cfg.Timeout), arrived))
 	}
 	r.mu.Lock()
-	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
 	for _, f := range w.starting {
-		r.admit(w, f, &quota)
+		r.admit(w, f)
 	}
 	clear(w.starting)
-	quota.Close()
 	r.end(w)
 }
 
@@ -257,8 +250,7 @@ func (r *Router) now(w *work) time.Duration {
 }
 
 func (r *Router) end(w *work) {
-	r.mu.Unlock()
-	r.carryOut(w)
+	r.unlockAndCarryOut(w)
 	r.attend()
 }
 
@@ -271,7 +263,9 @@ func (r *Router) unlock() {
 	}
 }
 
-func (r *Router) carryOut(w *work) {
+func (r *Router) unlockAndCarryOut(w *work) {
+	r.underWay.Store(int64(len(r.flights)))
+	r.mu.Unlock()
 	for i := range w.batches {
 		b := &w.batches[i]
 		r.cfg.Links.Send(b.node, b.calls)

@@ -11,6 +11,8 @@ import (
 const (
 	// excess is how many calls a node is sent for each that it serves. Its refusals are how we learn that it has capacity again.
 	excess = 1.2
+	// reserveOdds is how much likelier a throttle is to pass a reserve than a read, since it may be a sale.
+	reserveOdds = 1.5
 	// A throttle lapses once the node has refused nothing for throttleLasts. Lifting it sooner would flood a node that
 	// was keeping up only because of it. A node that serves nothing, as when it has stalled or has transferred its
 	// leaderships, gives no rate to go by. Its throttle lapses after idleThrottleLasts.
@@ -117,7 +119,7 @@ func (win *window) age(now time.Duration) {
 	}
 }
 
-func (win *window) allows(rt sched.Runtime, now time.Duration) bool {
+func (win *window) allows(rt sched.Runtime, now time.Duration, rank command.Rank) bool {
 	if now < win.limitedUntil && win.open >= win.maxOpen {
 		win.limited = true
 		return false
@@ -127,6 +129,9 @@ func (win *window) allows(rt sched.Runtime, now time.Duration) bool {
 		win.refused = 0
 	}
 	asked, wanted := win.served+win.refused, excess*win.served+toleratedRefusals
+	if rank == command.Reserving {
+		wanted *= reserveOdds
+	}
 	if asked <= wanted || float64(rt.Random())/math.MaxUint64 < wanted/asked {
 		return true
 	}
@@ -161,7 +166,7 @@ func (f *Flight) largeBytes() int {
 func (r *Router) holdBack(w *work, f *Flight, n *node) bool {
 	win := &n.window
 	switch {
-	case !f.inDoubt && !f.call.HighPriority() && !win.allows(r.cfg.Runtime, r.now(w)):
+	case !f.inDoubt && !f.call.HighPriority() && !win.allows(r.cfg.Runtime, r.now(w), f.call.Rank()):
 		f.refusal = overloaded
 		if f.call.WaitOnOverload {
 			r.pause(w, f)

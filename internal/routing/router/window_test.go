@@ -3,6 +3,8 @@ package router
 import (
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 // line is a node at some distance, which serves calls in order, a millisecond at a time.
@@ -28,7 +30,7 @@ type tally struct {
 func (l *line) run(d time.Duration, offered, capacity int) (o tally) {
 	for end := l.now + d; l.now < end; l.now += time.Millisecond {
 		for range offered {
-			if l.allows(nil, l.now) {
+			if l.allows(nil, l.now, command.Ordinary) {
 				l.copies = append(l.copies, sending{l.now, l.open})
 				l.open++
 			} else {

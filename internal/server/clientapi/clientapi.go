@@ -80,7 +80,7 @@ type Config struct {
 func NewServer(cfg Config) *rpc.Server {
 	s, server := &service{cfg: cfg, cuts: make(chan struct{}, maxCuts)}, rpc.NewServer(rpc.Config{
 		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor, Callers: cfg.Callers,
-		Budget: cfg.Budget, NoMemory: errNoMemory, Overloaded: errOverloaded,
+		Budget: cfg.Budget, NoMemory: errNoMemory, Overloaded: errOverloaded, Rank: rankOf,
 		MaxRequestBytes: call.MaxBytes + 1<<10, TooLarge: errTooLarge, Unmarshal: unmarshal,
 		OperatorPrefix: "/" + strings.TrimSuffix(adminpb.Admin_ServiceDesc.ServiceName, "Admin"),
 	})
@@ -90,6 +90,25 @@ func NewServer(cfg Config) *rpc.Server {
 	}
 	reflection.Register(server)
 	return server
+}
+
+// rankOf gives a method the rank of its command. Those that route none of a caller's are never refused for the load.
+func rankOf(method string) command.Rank {
+	switch method {
+	case larchpb.Larch_Reserve_FullMethodName, larchpb.Larch_CartReserve_FullMethodName,
+		larchpb.Larch_CartSource_FullMethodName:
+		return command.Reserving
+	case larchpb.Larch_Extend_FullMethodName, larchpb.Larch_Commit_FullMethodName, larchpb.Larch_Release_FullMethodName,
+		larchpb.Larch_CartExtend_FullMethodName, larchpb.Larch_CartCommit_FullMethodName,
+		larchpb.Larch_CartSell_FullMethodName, larchpb.Larch_CartRelease_FullMethodName:
+		return command.Ending
+	case larchpb.Larch_Topology_FullMethodName, larchpb.Larch_Cut_FullMethodName:
+		return command.Owed
+	}
+	if strings.HasPrefix(method, "/"+larchpb.Larch_ServiceDesc.ServiceName+"/") {
+		return command.Ordinary
+	}
+	return command.Owed
 }
 
 // service has the methods that are not among briefMethods.

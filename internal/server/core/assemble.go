@@ -75,7 +75,6 @@ func assemble(c *Core) (*Member, error) {
 	}
 	m.warnOfWindow(cfg)
 	m.warnOfRegion(cfg)
-	m.Router.SetAdmission(m.Admission)
 	m.Host.SetRoute(func(c *command.Call, timeout time.Duration) { m.Router.Start(c, timeout) })
 	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,

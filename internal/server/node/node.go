@@ -237,7 +237,7 @@ func (n *node) becomeMember(m *core.Member) {
 	}
 	n.network.Start(n.port)
 	m.Rounds.Follow(cpuload.NewMeter().Share)
-	m.Admission.WatchFront(n.reactor.Delay)
+	n.reactor.SetDoor(reactor.Door{Admission: m.Admission, UnderWay: m.Router.UnderWay, Count: m.Rounds.Count})
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
 	n.redis.Open(resp.Node{
 		Router: m.Router, Glance: m.Router.Glance, Cluster: m.Cluster,

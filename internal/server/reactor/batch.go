@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/multiraft/admission"
 )
 
 // batch is the turns that one task gives, and the calls that they have read. Between tasks it is empty.
@@ -15,6 +16,11 @@ type batch struct {
 	// held are connections whose turns end with the batch. Those that have read calls thus submit them in order,
 	// and those that want another turn wait for it behind the pool's other tasks.
 	held []*Conn
+
+	// These are for Conn.Admit, which opens the quota when it is first called.
+	door  *Door
+	quota admission.Quota
+	asked int
 }
 
 // outbox is a batch's calls for one destination.
@@ -46,6 +52,11 @@ func (b *batch) add(to command.Submitter, calls []*command.Call) {
 
 // Run submits the calls, and gives up the batch.
 func (b *batch) Run() {
+	if b.door != nil {
+		b.quota.Close()
+		b.door.Count(b.asked)
+		b.door, b.quota, b.asked = nil, admission.Quota{}, 0
+	}
 	for i := range b.outboxes {
 		o := &b.outboxes[i]
 		o.to.Submit(o.calls)

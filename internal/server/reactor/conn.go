@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/network/certs"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
@@ -118,11 +120,33 @@ func (c *Conn) Now() time.Time { return c.now }
 // Submit is for the Protocol, during a turn. It passes calls on together with those of other connections, with no
 // lock held, and before this connection's next turn. It does not keep the slice. to must be comparable.
 func (c *Conn) Submit(to command.Submitter, calls []*command.Call) {
-	backlogMillis := uint16(min(c.Socket.Backlog(c.now).Milliseconds(), math.MaxUint16))
+	backlogMillis := c.backlogMillis()
 	for _, call := range calls {
 		call.BacklogMillis = backlogMillis
 	}
 	c.batch.add(to, calls)
+}
+
+// Admit is for the Protocol, during a turn. It reports whether the node takes on a command that it would have to route.
+// If not, the Protocol refuses the command at once, which costs a small part of an answer. That invites a retry, so a
+// command that has been here for the id window is let in, to be judged as any such is.
+func (c *Conn) Admit(rank command.Rank, cameBy gate.Arrival) bool {
+	b := c.batch
+	if b.door == nil {
+		if b.door = c.reactor.door.Load(); b.door == nil {
+			return true
+		}
+		b.quota = b.door.Admission.Open(admission.Routing, b.door.UnderWay())
+	}
+	b.asked++
+	if b.quota.Take(admission.Arrival{Rank: rank, BacklogMillis: c.backlogMillis()}) {
+		return true
+	}
+	return c.Socket.Gate.Verdict(command.Overloaded, cameBy) == command.Stale
+}
+
+func (c *Conn) backlogMillis() uint16 {
+	return uint16(min(c.Socket.Backlog(c.now).Milliseconds(), math.MaxUint16))
 }
 
 // Secure is for Greet. It does the handshake of TLS, and puts that into the Stream unless it fails.

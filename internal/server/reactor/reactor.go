@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/poller"
@@ -59,6 +60,7 @@ type Reactor struct {
 	stalls *slowclient.Watcher
 	poller *poller.Poller
 	rounds atomic.Pointer[rounds]
+	door   atomic.Pointer[Door] // nil admits everything
 	tls    *certs.Server
 
 	ordinary, busy, strangers lane
@@ -104,6 +106,19 @@ func withPoller(stalls *slowclient.Watcher, newPoller func(poller.Rounds) *polle
 // Open has turns run on a node's main pool, and sockets polled at the tick of each round.
 func (r *Reactor) Open(workers sched.Pool, ticker *pace.Ticker) {
 	r.rounds.Store(&rounds{workers, ticker})
+}
+
+// Door is what the Reactor needs for the commands that the node routes, which are those of Redis and gRPC.
+type Door struct {
+	Admission *admission.Controller
+	UnderWay  func() int64       // counts the calls that the node is routing
+	Count     func(commands int) // is pace.Node's
+}
+
+// SetDoor gives Conn.Admit something to go by. It also tells the Controller how long connections wait for their turns.
+func (r *Reactor) SetDoor(door Door) {
+	door.Admission.WatchFront(r.Delay)
+	r.door.Store(&door)
 }
 
 // polling is the Reactor as a poller.Rounds.

@@ -47,12 +47,11 @@ func (c *conn) newTask() *task {
 	return t
 }
 
-// execute fills in a command's task.
-func (c *conn) execute(t *task, name string, args []string) *task {
+// execute fills in a command's task. v is nil if the port does not know the name.
+func (c *conn) execute(t *task, v *verb, name string, args []string) *task {
 	if c.server.cfg.Gate != nil && triesToAuthenticate(name, args) { // whatever then goes wrong with it
 		c.login, c.grant, c.denied = nobody, auth.Grant{}, auth.ErrNoToken
 	}
-	v := findVerb(name)
 	if v != nil {
 		t.verb, c.lastVerb = v.name, v.name
 	}

@@ -169,6 +169,7 @@ type testServer struct {
 	address string
 	gates   *gate.Listener
 	heard   *ticks.Heard
+	clients *reactor.Reactor
 }
 
 // tick has the node hear of so many more ticks, and returns the last.
@@ -243,7 +244,7 @@ func listen(t testing.TB, cfg Config, patience time.Duration, meddlers ...func(*
 			t.Errorf("%d bytes are still claimed by closed connections", used)
 		}
 	})
-	return testServer{s, l.Addr().String(), gates, heard}
+	return testServer{s, l.Addr().String(), gates, heard, clients}
 }
 
 // rawClient shows replies as text: an error as its code, a list in brackets.

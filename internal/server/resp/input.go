@@ -70,7 +70,14 @@ func (c *conn) parse() (*task, error) {
 			continue
 		case len(c.args) > 0:
 			name, args := c.args[0], c.args[1:]
-			return c.execute(c.endCommand(), name, args), nil
+			v := findVerb(name)
+			if c.admits(v) {
+				return c.execute(c.endCommand(), v, name, args), nil
+			}
+			if t := c.refuseForLoad(); t != nil {
+				return t, nil
+			}
+			continue
 		}
 		if err := c.fill(); err != nil {
 			c.quitting = err == io.EOF

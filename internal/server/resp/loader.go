@@ -21,6 +21,10 @@ const (
 type loader struct {
 	deepAt  time.Time
 	counted bool // it is a loader, and has commands unanswered
+	waits   bool // what waitsOnOverload last said
+	// shops is set by the connection's first command on a cart or a hold. It is then no loader, however deep its
+	// pipeline: a commit that waited behind that could come after its cart had expired.
+	shops bool
 }
 
 // waitsOnOverload reports whether a connection's calls should wait out an overload, given how many parts it has
@@ -29,8 +33,9 @@ func (l *loader) waitsOnOverload(loaders *atomic.Int32, parts, bytes int) bool {
 	if parts >= loaderParts || bytes >= loaderBytes {
 		l.deepAt = time.Now()
 	}
-	l.count(loaders, parts > 0 && !l.deepAt.IsZero() && time.Since(l.deepAt) < loaderLasts)
-	return l.counted && loaders.Load() <= maxLoaders
+	l.count(loaders, parts > 0 && !l.shops && !l.deepAt.IsZero() && time.Since(l.deepAt) < loaderLasts)
+	l.waits = l.counted && loaders.Load() <= maxLoaders
+	return l.waits
 }
 
 func (l *loader) count(loaders *atomic.Int32, counted bool) {

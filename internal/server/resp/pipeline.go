@@ -51,6 +51,8 @@ type task struct {
 
 	changedSession bool // so no refusal can stand for its reply
 	glances        bool // its parts are in no keyQueue yet; see glance.go
+	// trailingRefusals is how many commands came right after it, and were refused for the load.
+	trailingRefusals int
 
 	bytes      int  // that it has from the connection's account
 	claimed    bool // it has the connQuota's claims as well
@@ -498,11 +500,14 @@ func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 		t.problem = p.tooLarge("ask for fewer keys at once")
 	}
 	out = t.appendReply(out)
+	if t.claimed {
+		p.reply.Keep(len(out) - before)
+	}
+	for range t.trailingRefusals {
+		out = append(out, overloadedReply...)
+	}
 	size := len(out) - before
 	kept := min(size, t.bytes)
-	if t.claimed {
-		p.reply.Keep(size)
-	}
 	p.account.Release(t.bytes - kept)
 	*held = replyMemory{held.bytes + size, held.account + kept, held.claims || t.claimed}
 	if t.wasServed() {

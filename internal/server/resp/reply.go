@@ -16,8 +16,11 @@ const (
 	revoked  = "NOAUTH\t"   // redis-py; nothing has been applied on a connection that never logged in
 )
 
-// overloadedReply is made once, since an overloaded node has no time to word each refusal.
-var overloadedReply = redcon.AppendError(nil, tryAgain+retryReason(command.Overloaded))
+// These are made once, since an overloaded node has no time to word each refusal.
+var (
+	overloaded      = tryAgain + retryReason(command.Overloaded)
+	overloadedReply = redcon.AppendError(nil, overloaded)
+)
 
 // refuse makes t's reply an error, in place of whatever it was to do.
 func (t *task) refuse(message string) *task {
@@ -39,6 +42,8 @@ func (t *task) replaceBy(reply []byte) *task {
 func (t *task) appendReply(b []byte) []byte {
 	const framingBytes, largeBytes = 64, 8 << 10
 	switch {
+	case t.problem == overloaded:
+		return append(b, overloadedReply...)
 	case t.problem != "":
 		return redcon.AppendError(b, t.problem)
 	case t.render == nil:

@@ -21,6 +21,8 @@ type verb struct {
 	parse  func(t *task, args []string) error
 	render func([]byte, *task) []byte
 	counts bool // it changes a count without an id, and so needs Config.PlainCounters
+	rank   command.Rank
+	values bool // its reply has values, which may be large
 	// Any other has local, which returns the reply. Its errors begin with their code. It keeps no argument.
 	local func(c *conn, args []string) ([]byte, error)
 	open  bool // it needs no authentication
@@ -88,6 +90,15 @@ func init() {
 	}
 	for name, v := range verbs {
 		v.name = name
+	}
+	for name, op := range map[string]command.Op{
+		"STOCK.RESERVE": command.Reserve, "STOCK.EXTEND": command.Extend,
+		"STOCK.COMMIT": command.Commit, "STOCK.RELEASE": command.Release,
+		"CART.RESERVE": command.CartReserve, "CART.SOURCE": command.CartSource, "CART.EXTEND": command.CartExtend,
+		"CART.COMMIT": command.CartCommit, "CART.SELL": command.CartSell, "CART.RELEASE": command.CartRelease,
+		"CART.GET": command.CartGet, "GET": command.Get, "MGET": command.Get,
+	} {
+		verbs[name].rank, verbs[name].values = op.Rank(), op.GetsValue()
 	}
 	verbList = listVerbs()
 }

@@ -112,6 +112,12 @@ func serve(t testing.TB, guard Guard) *testServer {
 		Guard: guard, Budget: memory, NoMemory: status.Error(codes.Aborted, "no memory"),
 		Overloaded:      status.Error(codes.Aborted, "overloaded"),
 		MaxRequestBytes: 4 << 20, Unmarshal: proto.Unmarshal, OperatorPrefix: "/admin",
+		Rank: func(method string) command.Rank {
+			if method == echoCommand {
+				return command.Ordinary
+			}
+			return command.Ending
+		},
 	})
 	s.RegisterService(&testService, nil)
 	s.RegisterCommand(echoCommand, s)

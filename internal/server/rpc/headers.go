@@ -146,6 +146,9 @@ func (c *conn) admit(h *headerReader) (*Call, error) {
 	if encoding := h.get("grpc-encoding"); encoding != "" && encoding != "identity" {
 		return nil, status.Errorf(codes.Unimplemented, "requests cannot be compressed, by %.20q or otherwise", encoding)
 	}
+	if !c.Admit(m.rank, c.in.cameBy) {
+		return nil, c.server.cfg.Overloaded
+	}
 	var deadline time.Time
 	if text := h.get("grpc-timeout"); text != "" {
 		timeout, ok := parseTimeout(text)

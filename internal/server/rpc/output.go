@@ -1,15 +1,11 @@
 package rpc
 
 import (
-	"encoding/base64"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
-	"strconv"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -42,15 +38,12 @@ type output struct {
 	waiting []*Call
 	stuck   bool // none of them can go on until the client opens a window
 
-	encoder *hpack.Encoder
-	block   buffer // to which that writes
-	// lastFailure has lastFields as its trailers. An overloaded node refuses call after call in the same words.
-	lastFailure *status.Status
-	lastFields  []hpack.HeaderField
+	headers headerWriter
 }
 
 func (out *output) open() {
-	out.window, out.streamWindow, out.encoder = initialWindowBytes, initialWindowBytes, hpack.NewEncoder(&out.block)
+	out.window, out.streamWindow = initialWindowBytes, initialWindowBytes
+	out.headers.open()
 }
 
 // replyState is what a call has yet to send.
@@ -125,7 +118,7 @@ func (k *Call) writeFrame() (moved bool) {
 		n := min(len(k.unsent), maxFrameBytes, out.window, out.streamWindow+k.windowChange)
 		if !k.begun { // a client may open no window until it has the headers
 			k.begun = true
-			out.encodeResponse(httpOK)
+			out.headers.response(httpOK)
 			c.writeBlock(k.stream, false)
 		}
 		if n <= 0 {
@@ -168,67 +161,21 @@ func (c *conn) writeWaiting() {
 	}
 }
 
-func (out *output) encodeResponse(httpStatus string) {
-	out.encoder.WriteField(hpack.HeaderField{Name: ":status", Value: httpStatus})
-	out.encoder.WriteField(hpack.HeaderField{Name: "content-type", Value: contentType})
-}
-
 // writeStatus ends a stream. httpStatus is empty if the stream has had its headers, and s is nil for success.
 func (c *conn) writeStatus(stream uint32, httpStatus string, s *status.Status, clientEnded bool) {
-	out := &c.out
 	if httpStatus != "" {
-		out.encodeResponse(httpStatus)
+		c.out.headers.response(httpStatus)
 	}
-	if s == nil {
-		out.encoder.WriteField(hpack.HeaderField{Name: "grpc-status", Value: "0"})
-	} else {
-		if s != out.lastFailure {
-			out.lastFailure, out.lastFields = s, trailersOf(s)
-		}
-		for _, field := range out.lastFields {
-			out.encoder.WriteField(field)
-		}
-	}
+	c.out.headers.status(s)
 	c.writeBlock(stream, true)
 	if !clientEnded {
 		c.framer.WriteRSTStream(stream, http2.ErrCodeNo)
 	}
 }
 
-func trailersOf(s *status.Status) []hpack.HeaderField {
-	fields := []hpack.HeaderField{
-		{Name: "grpc-status", Value: strconv.Itoa(int(s.Code()))},
-		{Name: "grpc-message", Value: percentEncode(s.Message())},
-	}
-	if s.Code() == codes.Unimplemented { // a refusal of compression must say what is accepted
-		fields = append(fields, hpack.HeaderField{Name: "grpc-accept-encoding", Value: "identity"})
-	}
-	if detailed := s.Proto(); len(detailed.GetDetails()) > 0 {
-		if b, err := proto.Marshal(detailed); err == nil { // or the code and the message must do
-			value := base64.RawStdEncoding.EncodeToString(b)
-			fields = append(fields, hpack.HeaderField{Name: "grpc-status-details-bin", Value: value})
-		}
-	}
-	return fields
-}
-
-// percentEncode also escapes a space at either end, where HTTP/2 allows none.
-func percentEncode(message string) string {
-	b := make([]byte, 0, len(message))
-	for i, c := range []byte(message) {
-		outerSpace := c == ' ' && (i == 0 || i == len(message)-1)
-		if c < ' ' || c > '~' || c == '%' || outerSpace {
-			b = fmt.Appendf(b, "%%%02X", c)
-		} else {
-			b = append(b, c)
-		}
-	}
-	return string(b)
-}
-
 // writeBlock frames the headers that have been encoded.
 func (c *conn) writeBlock(stream uint32, endsStream bool) {
-	rest := c.out.block
+	rest := c.out.headers.block
 	n := min(len(rest), maxFrameBytes)
 	c.framer.WriteHeaders(http2.HeadersFrameParam{
 		StreamID: stream, BlockFragment: rest[:n], EndStream: endsStream, EndHeaders: n == len(rest),
@@ -237,7 +184,7 @@ func (c *conn) writeBlock(stream uint32, endsStream bool) {
 		n = min(len(rest), maxFrameBytes)
 		c.framer.WriteContinuation(stream, n == len(rest), rest[:n])
 	}
-	c.out.block = c.out.block[:0]
+	c.out.headers.block = c.out.headers.block[:0]
 }
 
 func (c *conn) takeWindowUpdate(f *http2.WindowUpdateFrame) error {
@@ -268,7 +215,7 @@ func (c *conn) takeSettings(f *http2.SettingsFrame) error {
 		case http2.SettingInitialWindowSize:
 			c.out.streamWindow, c.out.stuck = int(setting.Val), false
 		case http2.SettingHeaderTableSize:
-			c.out.encoder.SetMaxDynamicTableSize(setting.Val) // which keeps to its own limit
+			c.out.headers.limitTable(setting.Val)
 		}
 	}
 	return c.framer.WriteSettingsAck()

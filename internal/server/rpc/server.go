@@ -53,9 +53,11 @@ type Config struct {
 	Callers     *callers.Board // may be nil
 	// These refuse a call for which the budget has no room, and one that has waited too long to be read.
 	NoMemory, Overloaded error
-	MaxRequestBytes      int
-	TooLarge             error                             // refuses a longer request; if nil, gRPC's usual error does
-	Unmarshal            func([]byte, proto.Message) error // which must not keep the bytes
+	// Rank says how soon the calls of a method are refused for the load. If it is nil, none is.
+	Rank            func(method string) command.Rank
+	MaxRequestBytes int
+	TooLarge        error                             // refuses a longer request; if nil, gRPC's usual error does
+	Unmarshal       func([]byte, proto.Message) error // which must not keep the bytes
 	// OperatorPrefix begins the methods that change the cluster. None is served on a connection whose gate is frozen.
 	OperatorPrefix string
 }
@@ -74,6 +76,7 @@ type method struct {
 	unary   grpc.MethodHandler
 	stream  *grpc.StreamDesc
 	service any
+	rank    command.Rank
 }
 
 // takesMany reports whether a call may have any number of requests.
@@ -110,16 +113,23 @@ func NewServer(cfg Config) *Server {
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	prefix := "/" + desc.ServiceName + "/"
 	for _, m := range desc.Methods {
-		s.methods[prefix+m.MethodName] = &method{unary: m.Handler, service: service}
+		s.register(prefix+m.MethodName, &method{unary: m.Handler, service: service})
 	}
 	for _, m := range desc.Streams {
-		s.methods[prefix+m.StreamName] = &method{stream: &m, service: service}
+		s.register(prefix+m.StreamName, &method{stream: &m, service: service})
 	}
 	s.services[desc.ServiceName] = grpc.ServiceInfo{Metadata: desc.Metadata}
 }
 
 // RegisterCommand takes a method over from its service, which has been registered.
-func (s *Server) RegisterCommand(name string, c Command) { s.methods[name] = &method{command: c} }
+func (s *Server) RegisterCommand(name string, c Command) { s.register(name, &method{command: c}) }
+
+func (s *Server) register(name string, m *method) {
+	if m.rank = command.Owed; s.cfg.Rank != nil {
+		m.rank = s.cfg.Rank(name)
+	}
+	s.methods[name] = m
+}
 
 // GetServiceInfo names the services, for reflection.
 func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.services }

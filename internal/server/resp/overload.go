@@ -1,0 +1,30 @@
+package resp
+
+import "github.com/larchkv/larch/internal/base/command"
+
+// An overloaded node may refuse several commands for each that it serves. So it decides by the verb alone, and most
+// such refusals get no task: they are counted with the pipeline's last, and follow its reply.
+
+// maxTrailingRefusals take no more memory than their task has claimed.
+const maxTrailingRefusals = 15
+
+// admits reports whether a command goes on to be executed. If not, the node has no time for it.
+func (c *conn) admits(v *verb) bool {
+	if v == nil || v.local != nil || c.inMulti || c.denied != nil || !c.arrival.joined {
+		return true // the port answers it
+	}
+	p := &c.pipeline
+	c.loader.shops = c.loader.shops || v.rank > command.Ordinary
+	prefersToWait := c.loader.waits || v.values && (p.readsLarge || !p.sized)
+	return prefersToWait || c.Admit(v.rank, c.arrival.cameBy)
+}
+
+// refuseForLoad ends the command that has been read. It returns its task, or nil if it needs none.
+func (c *conn) refuseForLoad() *task {
+	p := &c.pipeline
+	if p.tail == nil || p.tail.trailingRefusals == maxTrailingRefusals || p.owed.any() || c.parser.trusted {
+		return c.refuseCommand(overloaded)
+	}
+	p.tail.trailingRefusals, c.args = p.tail.trailingRefusals+1, nil
+	return nil
+}

@@ -1,0 +1,60 @@
+package resp
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/overload"
+)
+
+func TestAnOverloadedPortRefusesInOrderAndServesEndings(t *testing.T) {
+	t.Parallel()
+	f := new(fake)
+	s, submitted := serve(t, f, Config{}), f.hold(func(*command.Call) bool { return true })
+	overload.Impose(s.clients)
+	c := s.dial(t)
+	var want []string
+	for _, run := range []int{1, maxTrailingRefusals, maxTrailingRefusals + 1, 100} {
+		c.send("CART.RELEASE cart")
+		c.sendAll(numbered("STOCK.ADD k%d 1 id", run))
+		c.send("PING")
+		want = slices.Concat(want, []string{"OK"}, slices.Repeat([]string{"-TRYAGAIN"}, run), []string{"PONG"})
+	}
+	for range 4 {
+		call := next(t, submitted)
+		if op := call.Commands[0].Op; op != command.CartRelease {
+			t.Fatalf("op %d was submitted", op)
+		}
+		f.finish(call)
+	}
+	c.expect(want...)
+}
+
+// A loader waits out an overload, and a commit that waited behind its thousands of commands could come too late.
+func TestAConnectionThatServesShoppersIsRefusedHoweverDeepItsPipeline(t *testing.T) {
+	t.Parallel()
+	for first, want := range map[string]string{"STOCK.GET first": "[0 0]", "CART.RELEASE first": "-TRYAGAIN"} {
+		f := new(fake)
+		s, submitted := serve(t, f, Config{}), f.hold(func(*command.Call) bool { return true })
+		c := s.dial(t)
+		c.send(first)
+		c.sendAll(numbered("STOCK.GET k%d", loaderParts))
+		var calls []*command.Call
+		for range 1 + loaderParts {
+			calls = append(calls, next(t, submitted))
+		}
+		overload.Impose(s.clients)
+		c.send("STOCK.GET last")
+		if want != "-TRYAGAIN" {
+			calls = append(calls, next(t, submitted))
+		}
+		for _, call := range calls {
+			f.finish(call)
+		}
+		for range 1 + loaderParts {
+			c.reply()
+		}
+		c.expect(want)
+	}
+}
