@@ -228,7 +228,7 @@ func (c *conn) submit() {
 	c.cutWaitShort()
 	p.claimForWaiting()
 	p.resumeDeletes()
-	calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts, p.bytes))
+	calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts+p.trailingRefusals, p.bytes))
 	if len(p.looked) > 0 { // a last look has just been refused
 		c.Wake()
 	}

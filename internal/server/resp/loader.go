@@ -3,6 +3,8 @@ package resp
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 const (
@@ -20,11 +22,15 @@ const (
 // that a node can give, and would rather be slowed than refused, since it seldom looks at its replies.
 type loader struct {
 	deepAt  time.Time
-	counted bool // it is a loader, and has commands unanswered
-	waits   bool // what waitsOnOverload last said
-	// shops is set by the connection's first command on a cart or a hold. It is then no loader, however deep its
-	// pipeline: a commit that waited behind that could come after its cart had expired.
-	shops bool
+	counted bool               // it is a loader, and has commands unanswered
+	waits   bool               // what waitsOnOverload last said
+	sent    [command.Owed]bool // by rank: whether the connection has had such a command
+}
+
+// shops reports whether the connection has mixed reserves, endings and other commands, as a service for shoppers does.
+// It is then no loader, however deep its pipeline: a commit that waited behind that could come after its cart's expiry.
+func (l *loader) shops() bool {
+	return l.sent[command.Ordinary] && l.sent[command.Reserving] && l.sent[command.Ending]
 }
 
 // waitsOnOverload reports whether a connection's calls should wait out an overload, given how many parts it has
@@ -33,7 +39,7 @@ func (l *loader) waitsOnOverload(loaders *atomic.Int32, parts, bytes int) bool {
 	if parts >= loaderParts || bytes >= loaderBytes {
 		l.deepAt = time.Now()
 	}
-	l.count(loaders, parts > 0 && !l.shops && !l.deepAt.IsZero() && time.Since(l.deepAt) < loaderLasts)
+	l.count(loaders, parts > 0 && !l.shops() && !l.deepAt.IsZero() && time.Since(l.deepAt) < loaderLasts)
 	l.waits = l.counted && loaders.Load() <= maxLoaders
 	return l.waits
 }

@@ -1,7 +1,5 @@
 package resp
 
-import "github.com/larchkv/larch/internal/base/command"
-
 // An overloaded node may refuse several commands for each that it serves. So it decides by the verb alone, and most
 // such refusals get no task: they are counted with the pipeline's last, and follow its reply.
 
@@ -14,7 +12,7 @@ func (c *conn) admits(v *verb) bool {
 		return true // the port answers it
 	}
 	p := &c.pipeline
-	c.loader.shops = c.loader.shops || v.rank > command.Ordinary
+	c.loader.sent[v.rank] = true
 	prefersToWait := c.loader.waits || v.values && (p.readsLarge || !p.sized)
 	return prefersToWait || c.Admit(v.rank, c.arrival.cameBy)
 }
@@ -25,6 +23,8 @@ func (c *conn) refuseForLoad() *task {
 	if p.tail == nil || p.tail.trailingRefusals == maxTrailingRefusals || p.owed.any() || c.parser.trusted {
 		return c.refuseCommand(overloaded)
 	}
-	p.tail.trailingRefusals, c.args = p.tail.trailingRefusals+1, nil
+	p.tail.trailingRefusals++
+	p.trailingRefusals++
+	c.args = nil
 	return nil
 }

@@ -34,14 +34,14 @@ func TestAnOverloadedPortRefusesInOrderAndServesEndings(t *testing.T) {
 // A loader waits out an overload, and a commit that waited behind its thousands of commands could come too late.
 func TestAConnectionThatServesShoppersIsRefusedHoweverDeepItsPipeline(t *testing.T) {
 	t.Parallel()
-	for first, want := range map[string]string{"STOCK.GET first": "[0 0]", "CART.RELEASE first": "-TRYAGAIN"} {
+	for first, want := range map[string]string{"STOCK.GET first": "[0 0]", "STOCK.RESERVE first hold 1 1000": "-TRYAGAIN"} {
 		f := new(fake)
 		s, submitted := serve(t, f, Config{}), f.hold(func(*command.Call) bool { return true })
 		c := s.dial(t)
-		c.send(first)
+		c.send(first, "CART.RELEASE second")
 		c.sendAll(numbered("STOCK.GET k%d", loaderParts))
 		var calls []*command.Call
-		for range 1 + loaderParts {
+		for range 2 + loaderParts {
 			calls = append(calls, next(t, submitted))
 		}
 		overload.Impose(s.clients)
@@ -52,7 +52,7 @@ func TestAConnectionThatServesShoppersIsRefusedHoweverDeepItsPipeline(t *testing
 		for _, call := range calls {
 			f.finish(call)
 		}
-		for range 1 + loaderParts {
+		for range 2 + loaderParts {
 			c.reply()
 		}
 		c.expect(want)

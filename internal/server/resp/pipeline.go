@@ -161,10 +161,11 @@ type pipeline struct {
 	again      []*keyQueue // whose calls are to be submitted again, after a pause
 	looked     []*task     // DELs that have just looked at all their keys
 
-	parts, bytes int
-	short        int // parts that need more memory for their replies
-	unknownBytes int
-	stranded     bool // such a write's token has been revoked, so nothing can settle it
+	parts, bytes     int
+	trailingRefusals int // of all its tasks
+	short            int // parts that need more memory for their replies
+	unknownBytes     int
+	stranded         bool // such a write's token has been revoked, so nothing can settle it
 	// A leader may have to read a megabyte to find that it does not fit. So getWindow bounds the
 	// Gets without an outcome: it grows by one with each that succeeds, and halves with each that does not.
 	gets, getWindow int
@@ -506,6 +507,7 @@ func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 	for range t.trailingRefusals {
 		out = append(out, overloadedReply...)
 	}
+	p.trailingRefusals -= t.trailingRefusals
 	size := len(out) - before
 	kept := min(size, t.bytes)
 	p.account.Release(t.bytes - kept)
