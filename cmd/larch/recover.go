@@ -131,7 +131,11 @@ func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error
 	if statusErr == nil {
 		warnOfUnlistedCarts(c.commentary(), status.Nodes)
 	}
-	return errors.Join(mendErr, statusErr, c.listImportsAtRisk(ctx, outcome))
+	err := errors.Join(mendErr, statusErr, c.listImportsAtRisk(ctx, outcome))
+	if err != nil || status.Format < formats.V11.Number() { // which records no unfinished recovery
+		return err
+	}
+	return cluster.FinishRecovery(ctx, outcome.Lineage)
 }
 
 // warnOfUnlistedCarts names the nodes whose builds cannot say which sales a cart's record has lost. The audit takes

@@ -11,3 +11,7 @@ stayed held by a cart whose record was lost.
 repeat, so no record of the debt is needed. An interrupted run says that it must be repeated.
 
 **Test.** `TestRecoverReleasesStrayLinesAndNamesBrokenCarts`.
+
+**Later.** A run that was killed said nothing, and nor did anything else. Keys then lacked their lost sales, which after an id window no run can find. So a record of the debt is needed after all, to tell of it.
+From format 11, a plan that may lose writes leaves one in the directory. Every node lists it as the problem `recovery-unfinished`, until a run has mended the carts.
+The test is `TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended`.

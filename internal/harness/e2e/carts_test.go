@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/ops/adminclient"
 	larchpb "github.com/larchkv/larch/proto"
@@ -143,6 +145,26 @@ func TestRecoverCompletesTheSalesThatSomeKeysHaveLost(t *testing.T) {
 	c.verb("recover").prints("nothing to recover")
 	c.await("STOCK.GET "+missed, "[4 0]")
 	c.script("STOCK.GET " + kept + " -> [4 0]")
+}
+
+func TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended(t *testing.T) {
+	t.Parallel()
+	const unfinished = "larch recover has not finished"
+	c, missed, _ := loseAMajorityAfterASale(t, "KEPTcart")
+	admin := c.Admin()
+	defer admin.Close()
+	interrupted := recovery.Run{ // it is larch recover, as far as the carts
+		Cluster: admin.Everyone(t.Context(), false), Options: recovery.Options{Silence: 3 * time.Second},
+		Confirm: func(*recovery.Proposal) bool { return true }, Say: func(string) {},
+	}
+	must(t, interrupted.Recover())
+	c.awaitProblem(unfinished)
+
+	c.verb("recover").prints("nothing to recover")
+	c.await("STOCK.GET "+missed, "[4 0]")
+	c.awaitStatus("a finished recovery", func(s adminclient.Status) bool {
+		return !strings.Contains(fmt.Sprint(s.Problems), unfinished)
+	})
 }
 
 func TestRecoverListsAndEndsACartWhoseRecordHasLostItsSale(t *testing.T) {

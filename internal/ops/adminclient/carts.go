@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
@@ -135,6 +136,15 @@ func (c *Client) MendCarts(ctx context.Context, differences []CartDifference) er
 		if err != nil {
 			return fmt.Errorf("the lines of carts could not be mended: %w", err)
 		}
+	}
+	return nil
+}
+
+// FinishRecovery has the cluster stop saying that the recovery which began a lineage is unfinished.
+func (c *Client) FinishRecovery(ctx context.Context, lineage keyspace.Lineage) error {
+	request := &adminpb.FinishRecoveryRequest{Lineage: uint64(lineage)}
+	if _, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.FinishRecovery, request); err != nil {
+		return fmt.Errorf("the carts are mended, but that could not be recorded, so run larch recover again: %w", err)
 	}
 	return nil
 }

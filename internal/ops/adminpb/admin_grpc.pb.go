@@ -31,6 +31,7 @@ const (
 	Admin_Verify_FullMethodName          = "/larch.admin.v1.Admin/Verify"
 	Admin_AuditCarts_FullMethodName      = "/larch.admin.v1.Admin/AuditCarts"
 	Admin_MendCarts_FullMethodName       = "/larch.admin.v1.Admin/MendCarts"
+	Admin_FinishRecovery_FullMethodName  = "/larch.admin.v1.Admin/FinishRecovery"
 	Admin_Report_FullMethodName          = "/larch.admin.v1.Admin/Report"
 	Admin_Excuse_FullMethodName          = "/larch.admin.v1.Admin/Excuse"
 	Admin_Recover_FullMethodName         = "/larch.admin.v1.Admin/Recover"
@@ -79,6 +80,8 @@ type AdminClient interface {
 	AuditCarts(ctx context.Context, in *CartAuditRequest, opts ...grpc.CallOption) (*CartAuditReply, error)
 	// MendCarts has records write to some of their lines again. It is harmless if those do not differ.
 	MendCarts(ctx context.Context, in *CartMendRequest, opts ...grpc.CallOption) (*Empty, error)
+	// FinishRecovery records that larch recover has mended the carts. It needs format 11.
+	FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
 	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
 	Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*RecoveryReport, error)
@@ -234,6 +237,16 @@ func (c *adminClient) MendCarts(ctx context.Context, in *CartMendRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Admin_MendCarts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_FinishRecovery_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -439,6 +452,8 @@ type AdminServer interface {
 	AuditCarts(context.Context, *CartAuditRequest) (*CartAuditReply, error)
 	// MendCarts has records write to some of their lines again. It is harmless if those do not differ.
 	MendCarts(context.Context, *CartMendRequest) (*Empty, error)
+	// FinishRecovery records that larch recover has mended the carts. It needs format 11.
+	FinishRecovery(context.Context, *FinishRecoveryRequest) (*Empty, error)
 	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
 	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
 	Report(context.Context, *ReportRequest) (*RecoveryReport, error)
@@ -515,6 +530,9 @@ func (UnimplementedAdminServer) AuditCarts(context.Context, *CartAuditRequest) (
 }
 func (UnimplementedAdminServer) MendCarts(context.Context, *CartMendRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method MendCarts not implemented")
+}
+func (UnimplementedAdminServer) FinishRecovery(context.Context, *FinishRecoveryRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishRecovery not implemented")
 }
 func (UnimplementedAdminServer) Report(context.Context, *ReportRequest) (*RecoveryReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
@@ -800,6 +818,24 @@ func _Admin_MendCarts_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).MendCarts(ctx, req.(*CartMendRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_FinishRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinishRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinishRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinishRecovery(ctx, req.(*FinishRecoveryRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1164,6 +1200,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MendCarts",
 			Handler:    _Admin_MendCarts_Handler,
+		},
+		{
+			MethodName: "FinishRecovery",
+			Handler:    _Admin_FinishRecovery_Handler,
 		},
 		{
 			MethodName: "Report",

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -57,6 +58,17 @@ func encodeDifferences(differences []cartaudit.Difference) (encoded []*adminpb.C
 		})
 	}
 	return encoded
+}
+
+func (s service) FinishRecovery(ctx context.Context, request *adminpb.FinishRecoveryRequest) (*adminpb.Empty, error) {
+	m, err := member(ctx, s.Core)
+	if err != nil {
+		return nil, err
+	}
+	if uint64(m.Lineage) != request.Lineage {
+		return nil, toStatus(errors.New("this node is of another recovery than the one whose carts were mended"))
+	}
+	return &adminpb.Empty{}, await(ctx, m.Directory.FinishRecovery)
 }
 
 func (s service) MendCarts(ctx context.Context, request *adminpb.CartMendRequest) (*adminpb.Empty, error) {

@@ -19,7 +19,7 @@ func (n *node) watchProblems(m *core.Member) {
 	n.problems.Add(diskChecks(m)...)
 	n.problems.Add(n.loadChecks(m)...)
 	n.problems.Add(slowChecks(m)...)
-	n.problems.Add(linkCheck(m), cutOffCheck(m), historyCheck(m), n.tokensCheck())
+	n.problems.Add(linkCheck(m), cutOffCheck(m), historyCheck(m), n.tokensCheck(), recoveryCheck(m))
 	sched.Every(n.runtime, problem.Period, func() { n.problems.Look(n.runtime.Now()) })
 }
 
@@ -72,6 +72,15 @@ func cutOffCheck(m *core.Member) problem.Check {
 		Advice:  "start them if they are down; otherwise check this node's firewall and routes, and send its clients to another",
 		Lasting: 3 * time.Second,
 		Present: m.CutOff,
+	}
+}
+
+func recoveryCheck(m *core.Member) problem.Check {
+	return problem.Check{
+		Kind:    "recovery-unfinished",
+		Why:     "keys may lack sales that their carts have made, since larch recover has not finished",
+		Advice:  "unless it is running, run it again at once, and take stock if an id window has passed since it began",
+		Present: m.Directory.RecoveryIsUnfinished,
 	}
 }
 
