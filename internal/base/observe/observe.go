@@ -128,10 +128,13 @@ const (
 	TransferForMove    Event = "transfer-for-move"    // the range is leaving the node, or is about to merge
 	TransferForStop    Event = "transfer-for-stop"    // the node is shutting down
 	TransferForAilment Event = "transfer-for-ailment" // the node is stalled, full, uninformed, slow or at a dead link
+	TransferForBacklog Event = "transfer-for-backlog" // the replica was elected long before it could have applied its log
 )
 
 // Transfers lists those causes.
-var Transfers = []Event{TransferForBalance, TransferForHome, TransferForMove, TransferForStop, TransferForAilment}
+var Transfers = []Event{
+	TransferForBalance, TransferForHome, TransferForMove, TransferForStop, TransferForAilment, TransferForBacklog,
+}
 
 // Stage is a part of the pipeline whose duration is worth knowing.
 type Stage string

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/server/core"
 )
 
 // stallPools stalls those of a machine's pools whose names begin so.
@@ -26,9 +28,10 @@ func stallPools(m *cluster.Machine, prefix string) (resume func()) {
 	}
 }
 
-// writeLargeValues has a range log 2 MB a second.
+// writeLargeValues has the ranges log 2 MB a second between them.
 func (s *shop) writeLargeValues() {
-	s.send(key(0)+"/large", command.Command{Op: command.Set, Value: strings.Repeat("v", 20<<10)}, func(*command.Call) {})
+	large := command.Command{Op: command.Set, Value: strings.Repeat("v", 20<<10)}
+	s.send(key(s.IntN(s.ranges))+"/large", large, func(*command.Call) {})
 	s.After(10*time.Millisecond, s.writeLargeValues)
 }
 
@@ -63,5 +66,33 @@ func TestABusyRangeMovesWithoutWaitingForItsNewcomer(t *testing.T) {
 				t.Errorf("a command took %v", s.slowest)
 			}
 		})
+	}
+}
+
+func TestARangeIsNotLeftWithAReplicaThatIsFarBehindWithApplying(t *testing.T) {
+	s := &shop{ranges: 6, fleet: newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.SplitRate = 0 })}
+	s.split(s.ranges)
+	s.within(time.Minute, s.even())
+	dying, behind := s.Machine(1), s.Machine(3)
+	s.StallRebalancers()
+	for _, d := range s.Ranges() {
+		s.Require("a transfer", 10*time.Second, func() bool {
+			leader, _ := s.Leader(d.ID)
+			if leader != nil && leader != dying {
+				leader.Do(func(m *core.Member) { m.Host.Transfer(d.ID, dying.ID) })
+			}
+			return leader == dying
+		})
+	}
+	defer stallPools(behind, "apply")()
+	s.writeLargeValues()
+	s.Run(1500 * time.Millisecond)
+	dying.Kill()
+	began := s.Now()
+	for i := range s.ranges {
+		s.do(key(i), command.Command{Op: command.Get})
+	}
+	if took := s.Now() - began; took > time.Second || behind.Events[observe.TransferForBacklog] == 0 {
+		t.Errorf("the ranges answered after %v, and %d were passed on", took, behind.Events[observe.TransferForBacklog])
 	}
 }

@@ -64,6 +64,7 @@ type election struct {
 
 	votes     []origin // that we have been given in votesTerm
 	votesTerm uint64
+	backlogs  backlogs
 }
 
 // origin is who sent a message, and in which incarnation.
@@ -197,6 +198,7 @@ func (e *election) observe(m *Message) bool {
 		if r.leader == 0 {
 			r.hearAge(m)
 		}
+		e.backlogs.hear(r, m)
 		return e.countVote(m)
 	case pb.MsgPreVote, pb.MsgVote:
 		// Raft ignores candidates while it knows a leader, and never forgets one by itself.

@@ -57,6 +57,8 @@ type leadership struct {
 	toldTick ticks.Tick // the latest that an entry of this term has had
 	mark     ticks.Mark // for the next entry; zero if there is none
 
+	backlogBytes uint64 // the replica's, when it was elected
+
 	transfer  transfer
 	movedTo   raftlog.EntryID // the applied entry, when holdsUpOthers last looked
 	stuckAt   time.Duration   // since when that has not moved on a stalled disk; zero if it has
@@ -96,6 +98,7 @@ func (f *follower) reviewed(n *liveness.Neighbour) bool {
 // newLeadership begins a term, whose first entry has been appended at an index.
 func newLeadership(r *Replica, first uint64) *leadership {
 	l := &leadership{r: r, began: r.now, first: first, lastAtTick: first, readBarrier: first, busy: true, quorate: true}
+	l.backlogBytes = r.backlogBytes()
 	l.scheduleHeartbeat()
 	l.syncFollowers()
 	l.unquiesce()

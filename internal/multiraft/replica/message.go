@@ -18,7 +18,7 @@ type Kind uint8
 
 // Each kind lists the fields of Message that it uses.
 const (
-	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, Needed, and Number, up to which followers may trim; with a vote, End and Age
+	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, Needed, and Number, up to which followers may trim; with a vote, End, Age, and in Number the voter's backlog
 	Missing                          // the replica addressed has no state on its node; Number is 1 if room is kept for its snapshot
 	Removed                          // Descriptor, which proves that the recipient has been removed from the range
 	RecoveryRequest                  // Number, to be echoed, or zero for no response; End, which I have applied; Term, to move to first

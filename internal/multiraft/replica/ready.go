@@ -178,7 +178,7 @@ func (r *Replica) wrap(m *pb.Message) Message {
 	case pb.MsgHeartbeatResp:
 		m.Commit = new(r.log.Commit) // so that the leader knows when it may quiesce
 	case pb.MsgVoteResp:
-		out.End, out.Age = r.log.Last(), r.clock.age(r.now)
+		out.End, out.Age, out.Number = r.log.Last(), r.clock.age(r.now), r.backlogBytes()
 	case pb.MsgApp, pb.MsgHeartbeat:
 		out.Number, out.Boot = r.trimmer.floor, r.Boot
 		out.Needed = r.leadership.needs(keyspace.ReplicaID(m.GetTo()))

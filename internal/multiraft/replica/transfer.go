@@ -128,6 +128,9 @@ func (l *leadership) advanceTransfer() {
 	if !l.transferring() {
 		l.seekTransferee()
 	}
+	if !l.transferring() {
+		l.yieldToReadier()
+	}
 	f := l.follower(t.to)
 	if f != nil {
 		limit = roundtrip.Wait{Near: limit, Trips: transferTrips}.At(f.roundTrip)
