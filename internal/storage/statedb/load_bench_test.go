@@ -44,6 +44,7 @@ func BenchmarkImport(b *testing.B) {
 			executing.add(func() { a.apply(b, now, []*command.Call{load}) })
 			if a.machine.UnsavedBytes() >= 1<<20 {
 				saving.add(func() { check(b, a.machine.Save()) })
+				store.PlanWarmUp()
 				store.compact(a.random.IntN(64) == 0)
 			}
 		}

@@ -16,7 +16,13 @@ type place struct {
 }
 
 // sorter puts a memtable's pairs in order. It is only memory, which spareSorters keep between sorts.
-type sorter struct{ places, spare []place }
+type sorter struct {
+	places, spare []place
+	stretches     []stretch
+}
+
+// stretch is the places from one to another, both included.
+type stretch struct{ first, last int }
 
 var spareSorters = sync.Pool{New: func() any { return new(sorter) }}
 
@@ -39,8 +45,38 @@ func (s *sorter) sort(m *memtable, b Bounds) []place {
 			s.places = append(s.places, place{pair: uint32(i)})
 		}
 	}
-	s.sortPart(m, s.places)
+	if !s.sortStretches(m) {
+		s.sortPart(m, s.places)
+	}
 	return s.places
+}
+
+// sortStretches sorts the places, if they are a few descending stretches of keys that do not overlap, and reports
+// whether it has. That is how loads leave a table. With any other traffic it gives up after a few comparisons.
+func (s *sorter) sortStretches(m *memtable) bool {
+	const spareStretches, leastMeanPairs = 4, 64
+	keyAt := func(i int) []byte { return m.key(m.pairs[s.places[i].pair]) }
+	s.stretches = s.stretches[:0]
+	for first, last := 0, 0; first < len(s.places); first = last + 1 {
+		if len(s.stretches) > spareStretches+first/leastMeanPairs {
+			return false
+		}
+		for last = first; last+1 < len(s.places) && bytes.Compare(keyAt(last+1), keyAt(last)) < 0; {
+			last++
+		}
+		s.stretches = append(s.stretches, stretch{first, last})
+	}
+	slices.SortFunc(s.stretches, func(x, y stretch) int { return bytes.Compare(keyAt(x.last), keyAt(y.last)) })
+	s.spare = s.spare[:0]
+	for i, next := range s.stretches {
+		if i > 0 && bytes.Compare(keyAt(s.stretches[i-1].first), keyAt(next.last)) > 0 {
+			return false
+		}
+		s.spare = append(s.spare, s.places[next.first:next.last+1]...)
+		slices.Reverse(s.spare[len(s.spare)-(next.last+1-next.first):])
+	}
+	s.places, s.spare = s.spare, s.places
+	return true
 }
 
 // sortPart sorts some places by their heads, and then each stretch of equal heads, such as a hot key's ids, likewise.
