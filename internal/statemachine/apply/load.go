@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -60,28 +61,30 @@ func (m *Machine) writeLoad(key string, c *command.Command) (command.Result, err
 
 // setCounts runs a stock-take on each of a load's rows, up to the range's end.
 func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
-	var onStack [command.MaxLoadRows]loadRow
-	rows := onStack[:0]
+	spare := spareLoadRows.Get().(*[command.MaxLoadRows]loadRow)
+	rows := spare[:0]
 	for key, count := range m.ownedRows(c) {
 		rows = rows[:len(rows)+1] // which is cheaper than copying a whole loadRow
 		rows[len(rows)-1].key, rows[len(rows)-1].count = key, count
 	}
+	defer spareLoadRows.Put(spare)
+	defer clear(rows)
 	if err := m.findOldRows(c, rows); err != nil {
 		return command.Result{}, err
 	}
 	var codes []byte // up to the last row that was refused or short
+	set := command.Command{Op: command.StockSet, If: c.If, M: c.M, Force: c.Force}
 	for i := range rows {
 		r := &rows[i]
-		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M, Force: c.Force}
-		code := rules.WriteStock(&set, &row, new(rules.Outcome)).Code
-		r.confirmed = code == command.OK && row == r.old
-		if code == command.OK && row.Shortfall() > 0 {
+		r.new, set.N = r.old, r.count
+		code := rules.WriteStock(&set, &r.new, new(rules.Outcome)).Code
+		r.confirmed = code == command.OK && r.new == r.old
+		if code == command.OK && r.new.Shortfall() > 0 {
 			code = command.ShortRow
 		}
 		if code != command.OK {
 			codes = append(append(codes, make([]byte, i-len(codes))...), byte(code))
 		}
-		r.new = row
 	}
 	m.putLoaded(c, rows)
 	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
@@ -134,6 +137,9 @@ type loadRow struct {
 	old, new  rules.Row // of a plain value, only the Kind
 	confirmed bool      // the load has found its count right
 }
+
+// spareLoadRows are all zero. They are too large for a stack, which would be grown again after each collection.
+var spareLoadRows = sync.Pool{New: func() any { return new([command.MaxLoadRows]loadRow) }}
 
 // ownedRows yields the keys and counts of a load, up to the range's end.
 func (m *Machine) ownedRows(c *command.Command) iter.Seq2[string, int64] {

@@ -3,6 +3,7 @@ package statedb
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/larchkv/larch/internal/storage/page"
@@ -45,20 +46,23 @@ func (s *sorter) sort(m *memtable, b Bounds) []place {
 			s.places = append(s.places, place{pair: uint32(i)})
 		}
 	}
-	if !s.sortStretches(m) {
+	if len(s.places) < leastRadixPairs || !s.sortStretches(m) {
 		s.sortPart(m, s.places)
 	}
 	return s.places
 }
 
-// sortStretches sorts the places, if they are a few descending stretches of keys that do not overlap, and reports
-// whether it has. That is how loads leave a table. With any other traffic it gives up after a few comparisons.
+// sortStretches sorts the places, if they are a few descending stretches of keys that seldom cross, and reports whether
+// it has. That is how loads leave a table. With any other traffic it gives up after a few comparisons.
 func (s *sorter) sortStretches(m *memtable) bool {
-	const spareStretches, leastMeanPairs = 4, 64
 	keyAt := func(i int) []byte { return m.key(m.pairs[s.places[i].pair]) }
-	s.stretches = s.stretches[:0]
+	areTooMany := func(stretches, pairs int) bool {
+		const spareStretches, leastMeanPairs = 4, 64
+		return stretches > spareStretches+pairs/leastMeanPairs
+	}
+	s.stretches, s.spare = s.stretches[:0], s.spare[:0]
 	for first, last := 0, 0; first < len(s.places); first = last + 1 {
-		if len(s.stretches) > spareStretches+first/leastMeanPairs {
+		if areTooMany(len(s.stretches), first) {
 			return false
 		}
 		for last = first; last+1 < len(s.places) && bytes.Compare(keyAt(last+1), keyAt(last)) < 0; {
@@ -66,14 +70,28 @@ func (s *sorter) sortStretches(m *memtable) bool {
 		}
 		s.stretches = append(s.stretches, stretch{first, last})
 	}
-	slices.SortFunc(s.stretches, func(x, y stretch) int { return bytes.Compare(keyAt(x.last), keyAt(y.last)) })
-	s.spare = s.spare[:0]
-	for i, next := range s.stretches {
-		if i > 0 && bytes.Compare(keyAt(s.stretches[i-1].first), keyAt(next.last)) > 0 {
+	byLowestKey := func(x, y stretch) int { return bytes.Compare(keyAt(x.last), keyAt(y.last)) }
+	slices.SortFunc(s.stretches, byLowestKey)
+	for rest, turns := s.stretches, 0; len(rest) > 0; turns++ {
+		if areTooMany(turns, len(s.spare)) {
 			return false
 		}
-		s.spare = append(s.spare, s.places[next.first:next.last+1]...)
-		slices.Reverse(s.spare[len(s.spare)-(next.last+1-next.first):])
+		// The lowest stretch gives all its keys that are below every other stretch.
+		lowest, from := &rest[0], rest[0].first
+		if len(rest) > 1 {
+			isBelow := func(i int) bool { return bytes.Compare(keyAt(lowest.first+i), keyAt(rest[1].last)) < 0 }
+			from += sort.Search(lowest.last-lowest.first, isBelow)
+		}
+		for ; lowest.last >= from; lowest.last-- {
+			s.spare = append(s.spare, s.places[lowest.last])
+		}
+		if lowest.last < lowest.first {
+			rest = rest[1:]
+			continue
+		}
+		for i := 1; i < len(rest) && byLowestKey(rest[i-1], rest[i]) > 0; i++ {
+			rest[i-1], rest[i] = rest[i], rest[i-1]
+		}
 	}
 	s.places, s.spare = s.spare, s.places
 	return true
