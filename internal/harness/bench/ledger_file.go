@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 )
 
 // A ledger file carries what one run knows of Larchmont's counts to the next, so that its answers can be
@@ -47,10 +48,19 @@ func (b *Bench) OpenLedger(path string) error {
 		return errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
 	b.ledgerFile = file
+	go keepWrittenBack(file)
 	for _, l := range b.lanes {
 		l.ledger.loaded, l.ledger.file = true, file
 	}
 	return nil
+}
+
+// keepWrittenBack syncs a file every second, until it is closed. The kernel would let minutes of it gather, and then
+// write them all at once, which holds up the logs of any nodes on the same disk.
+func keepWrittenBack(file *os.File) {
+	for file.Sync() == nil {
+		time.Sleep(time.Second)
+	}
 }
 
 func (b *Bench) readLedger(file *os.File) error {
