@@ -57,21 +57,21 @@ With four in place of six, a model of a disk with syncs of 3 ms gave bulk work 5
 ## In a run of 40 minutes, the long syncs were other programs'
 
 Two of three short trials at 26,250 carts a second had then [missed with idle CPU](carts-at-full-size.md), and syncs of up to 96 ms. So we watched a run at 18,000 with 900 million rows a node,
-and read the device's counters every 5 ms for 24 minutes of it. The three nodes shared a virtual disk with one queue, under ext4 with no journal and with `discard`.
+and read the device's counters every 5 ms for most of it. The three nodes shared a virtual disk with one queue, under ext4 with no journal and with `discard`.
 They wrote 200 MB and deleted 155 MB a second, and the device was busy half of the time.
 
 | One node's 2.56 million syncs took up to, ms | 0.4 | 1.6 | 3.2 | 6.4 | 12.8 | 25.6 | 205 |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | Share, % | 85.5 | 95.6 | 98.9 | 99.92 | 99.995 | 99.997 | 100 |
 
-It had 93 syncs of over 20 ms. Each second-long bunch of them put the p99 of writes for its ten seconds at 57 to 182 ms.
+It had 93 syncs of over 20 ms. A bunch of them put the p99 of writes for its ten seconds at 57 to 182 ms.
 
 | Syncs | Beside them | Cause |
 |--:|---|---|
 | 28 | 1.8 GB of writes in 1.5 s | A `sync`, of tools that had just been installed |
 | 16 | 600 s later, to within the kernel's period of 5 s | The generator's ledger, which grew by 1.2 MB a second and was never synced. We had predicted that moment. |
-| 16 | 600 MB of writes in 0.6 s | Another write-back in bulk |
-| 11 | Five seconds apart, for half a minute | The kernel's periodic write-back, of files that had turned ten minutes old |
+| 16 | About 600 MB of writes in 0.6 s | Another write-back in bulk |
+| 11 | Five seconds apart, for half a minute | By that period, the kernel's write-back of files that had turned ten minutes old |
 | 11 | Reads of 15 to 35 MB, half a megabyte at a time, at 100 to 250 MB a second | Probably programs that were run for the first time, and that the VM's host had to fetch |
 | 4 | Writes of 30 to 125 MB at once | Probably the write-back of binaries. A node's turns have at most 4 MiB. |
 | 7 | Not sampled, or nothing plain | Unknown |
@@ -79,8 +79,8 @@ It had 93 syncs of over 20 ms. Each second-long bunch of them put the p99 of wri
 This kernel keeps dirty pages for 600 s. The short trials had followed a build, which leaves about a gigabyte in Go's cache, so we suspect the same of them, but did not run them again.
 The generator now syncs its ledger every second.
 
-**The nodes' own bulk work costs up to 6 ms, as the turns intend.** Three nodes each take a turn of 3 ms. The state is flushed every 17 s, on all three at once, and each then deletes
-about 850 MB. For those two seconds the device is 80% busy, against 37 to 46%, and takes a fifth fewer syncs. Reusing the files of runs would spare it the discards, and is untried.
+**The nodes' own bulk work costs up to 6 ms, as the turns intend.** Three nodes each take a turn of 3 ms. Every 17 s all three delete about 850 MB each, at the same time, presumably
+after a flush of the state. For those two seconds the device is 80% busy, against 37 to 46%, and takes a fifth fewer syncs. Reusing the files of runs would spare it the discards, and is untried.
 
 ## Wrong guesses
 
