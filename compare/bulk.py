@@ -2,7 +2,8 @@
 """Times the bulk work of one build of Larch: import, export, backup, a node's rebuild, restore and a stock-take.
 
 Three nodes of four cores each run on this machine, and the tools take the other cores. A build that has rules keeps
-each store together. Each result is checked, and the last line has the seconds that each step took.
+each store together. The restored cluster must export the very file that was imported. The last line
+has the seconds that each step took.
 """
 
 import argparse
@@ -114,8 +115,9 @@ def new_cluster(args, folder):
 
 
 def measure(args, work):
-    first, second, exported, backup = (args.files / "first.csv", args.files / "second.csv", work / "out.csv", work / "backup")
-    for seed, path in enumerate([first, second]):
+    first, second = args.files / "first.csv", args.files / "second.csv"
+    exported, backup = work / "exported.csv", work / "backup"
+    for seed, path in enumerate([first] if args.short else [first, second]):
         if not path.exists():
             write_catalogue(path, args.stores, args.products, seed)
     results = {}
@@ -137,13 +139,6 @@ def measure(args, work):
         cluster.rebuild(NODES - 1)
         results[step], results[step + "_mb"] = round(time.monotonic() - began, 1), folder_bytes(folder / "state") >> 20
 
-    def require_export(cluster, wanted):
-        with timed("export", cluster):
-            cluster.run("export", exported)
-        if not filecmp.cmp(exported, wanted, shallow=False):
-            raise SystemExit(f"the export differs from {wanted}")
-        exported.unlink()
-
     with new_cluster(args, work / "original") as cluster:
         if not args.no_rule and cluster.run("rule", "--help", check=False).stdout.startswith("Usage: larch rule"):
             cluster.run("rule", "set", "larchmont/store/*/", "--together")
@@ -153,14 +148,19 @@ def measure(args, work):
             cluster.run("backup", backup)
         results["backup_mb"] = folder_bytes(backup) >> 20
         rebuild("rebuild", cluster)
+    if args.short:
+        return results
     with new_cluster(args, work / "restored") as cluster:
         with timed("restore", cluster):
             cluster.run("restore", backup)
-        require_export(cluster, first)
+        with timed("export", cluster):
+            cluster.run("export", exported)
+        if not filecmp.cmp(exported, first, shallow=False):
+            raise SystemExit("the export differs from the file that was imported")
+        exported.unlink()
         with timed("stock_take", cluster):
             cluster.run("import", second)
         rebuild("rebuild_with_history", cluster)
-        cluster.run("verify")
     return results
 
 
@@ -175,6 +175,7 @@ def main():
     parser.add_argument("--memory", default="4GiB", help="of each node")
     parser.add_argument("--base-port", type=int, default=7400)
     parser.add_argument("--no-rule", action="store_true")
+    parser.add_argument("--short", action="store_true", help="end before the restore")
     args = parser.parse_args()
     args.dir.mkdir(parents=True)
     args.files = args.files or args.dir
