@@ -57,7 +57,7 @@ type Controller struct {
 	mu                          sync.Mutex
 	processorProbes, diskProbes probes
 	front                       func() time.Duration // see WatchFront
-	followersBehind             func() bool          // see WatchRanges
+	followersLag                func() float64       // see WatchRanges
 	sampled                     time.Duration
 	// surplusRefusals is by how many the recent refusals for the load have exceeded mostRefusals for each admitted call.
 	surplusRefusals float64
@@ -67,22 +67,23 @@ type Controller struct {
 // New returns a Controller that has refused nothing.
 func New(cfg Config) *Controller {
 	rt := cfg.Runtime
-	c := &Controller{rt: rt, sampled: rt.Now(), followersBehind: func() bool { return false }}
+	c := &Controller{rt: rt, sampled: rt.Now(), followersLag: func() float64 { return 0 }}
 	c.maxBytes = max(int64(max(4, cfg.Cores))*bytesPerCore, cfg.MemoryBytes/memoryShare)
 	c.processorProbes = probes{{rt: rt, pool: processors{rt}}, {rt: rt, pool: cfg.Main}}
 	for i := range c.limits {
-		c.limits[i].share = 1
+		c.limits[i].share, c.limits[i].floorEndsAt = 1, floorEndsAt[i]
 		c.limits[i].enforce(unbounded)
 	}
 	return c
 }
 
-// WatchRanges adds to the delay of Serving the waits in the pools whose tasks may wait for the disk. followersBehind
-// reports whether the node's followers have much to apply. It must be cheap.
-func (c *Controller) WatchRanges(followersBehind func() bool, diskPools ...sched.Pool) {
+// WatchRanges adds to the delay of Serving the waits in the pools whose tasks may wait for the disk. followersLag
+// returns what the node's followers have yet to apply, as a multiple of that at which they compete for its processors.
+// It must be cheap.
+func (c *Controller) WatchRanges(followersLag func() float64, diskPools ...sched.Pool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.followersBehind = followersBehind
+	c.followersLag = followersLag
 	for _, pool := range diskPools {
 		c.diskProbes = append(c.diskProbes, &probe{rt: c.rt, pool: pool})
 	}
@@ -217,7 +218,7 @@ func (c *Controller) sample(now time.Duration) {
 	for i := range c.limits {
 		busy = busy || c.limits[i].underWay.Load() >= leastCalls/2 || c.limits[i].refusing(now)
 	}
-	seen := reading{refusesEnough: c.weighRefusals(elapsed), followersBehind: c.followersBehind()}
+	seen := reading{refusesEnough: c.weighRefusals(elapsed), followersLag: c.followersLag()}
 	if busy && c.front != nil {
 		seen.turnWait = c.front()
 	}

@@ -22,7 +22,7 @@ type node struct {
 	*world.World
 	*Controller
 	main, disk lagging
-	isBehind   bool // its followers are
+	lag        float64 // of its followers
 }
 
 func newNode() *node {
@@ -30,7 +30,7 @@ func newNode() *node {
 	rt := n.Spawn(0)
 	n.main.rt, n.disk.rt = rt, rt
 	n.Controller = New(Config{Runtime: rt, Main: &n.main})
-	n.WatchRanges(func() bool { return n.isBehind }, &n.disk)
+	n.WatchRanges(func() float64 { return n.lag }, &n.disk)
 	return n
 }
 

@@ -136,14 +136,26 @@ func TestANodeCatchesUpAfterAPauseWithoutRefusing(t *testing.T) {
 // The node of TestANodeThatKeepsUpRefusesNothingThoughItsTasksWait only seems to keep up, if its followers do not.
 func TestANodeWhoseFollowersAreBehindLeavesThemTime(t *testing.T) {
 	n := newBusyNode()
-	n.otherWork, n.isBehind = 7*time.Millisecond, true
+	n.otherWork, n.lag = 7*time.Millisecond, floorEndsAt[Serving]
 	if o := n.run(0.45, 5*time.Second); o.servedShare > 0.3 {
 		t.Errorf("while they are behind: %+v", o)
 	}
-	n.otherWork, n.isBehind = 0, false
+	n.otherWork, n.lag = 0, 0
 	n.run(0.45, time.Second)
 	if o := n.run(0.45, time.Second); o.refused > 0 {
 		t.Errorf("a second after they have caught up: %+v", o)
+	}
+}
+
+// The lag of an overloaded node's followers hovers around the point at which they begin to compete.
+func TestFollowersThatHaveJustBegunToCompeteLeaveTheBatchesLarge(t *testing.T) {
+	served := func(lag float64) float64 {
+		n := newBusyNode()
+		n.otherWork, n.lag = 2*time.Millisecond, lag
+		return n.run(1.2, 10*time.Second).servedShare
+	}
+	if competing, farBehind := served(1.1), served(floorEndsAt[Serving]); competing < 1.25*farBehind {
+		t.Errorf("it serves %.2f of its capacity, and %.2f when they are far behind", competing, farBehind)
 	}
 }
 

@@ -13,8 +13,7 @@ const (
 	// hiccup is the longest pause whose backlog of calls may all be under way together.
 	hiccup = 90 * time.Millisecond
 	// leastWork is how long the calls last that may be under way, however long tasks have waited for the processors.
-	// leastWorkBehind replaces it while followers are behind. Any less would make the batches small, and so dear.
-	leastWork, leastWorkBehind = 60 * time.Millisecond, 35 * time.Millisecond
+	leastWork = 60 * time.Millisecond
 	// The node's patience is for how long it serves the input that it has found in a socket, before it refuses the
 	// rest. That begins at mostPatience, so that a node which has stood still can catch up.
 	leastPatience, mostPatience = 15 * time.Millisecond, 500 * time.Millisecond
@@ -43,6 +42,10 @@ const (
 	linger = 100 * time.Millisecond
 )
 
+// floorEndsAt is the followers' lag at which nothing is left of a stage's leastWork; see Controller.WatchRanges.
+// A call that is routed stands in the queues of two nodes, so Routing gives way sooner.
+var floorEndsAt = [stages]float64{Routing: 1.5, Serving: 3}
+
 // bounds are the queues behind which a call is refused.
 type bounds struct {
 	calls         int64 // under way
@@ -61,11 +64,11 @@ func (b bounds) widened(factor int64) bounds {
 
 // reading is what one sample has shown of the waits that a stage's calls meet.
 type reading struct {
-	turnWait        time.Duration // of a client's connection
-	processorWait   time.Duration
-	diskWait        time.Duration // in the pools whose tasks may wait for the disk
-	refusesEnough   bool          // see mostRefusals
-	followersBehind bool          // see Controller.WatchRanges
+	turnWait      time.Duration // of a client's connection
+	processorWait time.Duration
+	diskWait      time.Duration // in the pools whose tasks may wait for the disk
+	refusesEnough bool          // see mostRefusals
+	followersLag  float64       // see Controller.WatchRanges
 }
 
 func (r reading) delay() time.Duration { return r.turnWait + r.processorWait + r.diskWait }
@@ -89,8 +92,9 @@ func (s *standingWait) follow(wait, elapsed time.Duration) time.Duration {
 // tens of milliseconds of work, and a call is refused only when others can use its processor. See
 // journal/refusing-without-idling.md.
 //
-// Most of a write's cost is its followers', and comes after its answer. While they are behind, the overload is thus
-// real, and the floor is lower. See journal/refusing-at-the-door.md.
+// Followers that are behind can always use it. Most of a write's cost is theirs, and comes after its answer. So the
+// floor falls as their lag grows. It does so gradually, since small batches are dear, and leave them no more time.
+// See journal/refusing-at-the-door.md.
 type limit struct {
 	calls, backlogMillis atomic.Int64 // the bounds in force
 	refusingUntil        atomic.Int64
@@ -99,6 +103,7 @@ type limit struct {
 	underWay, admitted atomic.Int64
 
 	// These are under Controller.mu.
+	floorEndsAt        float64
 	share              float64 // of the bounds with which it begins
 	open, rate         float64 // usually: calls under way, and calls a second
 	turnWait, diskWait standingWait
@@ -139,10 +144,7 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 // boundsFor takes the waits that are standing.
 func (l *limit) boundsFor(standing reading) bounds {
 	ceiling := max(burstCalls, l.open+l.rate*hiccup.Seconds())
-	work := leastWork
-	if standing.followersBehind {
-		work = leastWorkBehind
-	}
+	work := time.Duration(float64(leastWork) * max(0, 1-standing.followersLag/l.floorEndsAt))
 	// A queue for the disk is work in hand, however few calls are in it.
 	floor := max(leastCalls, l.rate*(work-standing.diskWait).Seconds())
 	calls, patience := int64(max(floor, l.share*ceiling)), time.Duration(l.share*float64(mostPatience))

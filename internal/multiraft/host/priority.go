@@ -45,8 +45,7 @@ func (b *behindPool) get(h *Host) sched.Pool {
 
 func (h *Host) isFarBehind() bool { return h.memory.applyBacklog.Load() > farBehindBytes }
 
-// followersLag is true from well below farBehindBytes, around which the backlog of an overloaded node hovers.
-func (h *Host) followersLag() bool { return h.memory.applyBacklog.Load() > farBehindBytes/2 }
+func (h *Host) followersLag() float64 { return float64(h.memory.applyBacklog.Load()) / farBehindBytes }
 
 // lowPriority reports whether the replica is a follower, and has no callers left from a leadership of its own.
 func (a *applier) lowPriority() bool { return a.group.follows() && a.group.share.Idle() }
