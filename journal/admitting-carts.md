@@ -1,5 +1,7 @@
 # An overloaded node takes only what its followers can apply, and finishes the carts that it has taken
 
+> [A later change](refusing-at-the-door.md) found what cost the carts, and replaced the two rules about followers.
+
 **State: by the Go client, the latencies meet their goals, at the cost of about a quarter of the carts. The goal of 90% of the best rate is missed, and so are all the goals by gRPC and the Redis port.**
 
 ## The problem

@@ -1,5 +1,7 @@
 # A read of many keys starts all its calls together
 
+> The Redis port [has since become faster](glancing-at-many-keys.md).
+
 ## The problem
 
 An independent review measured `STOCK.MGET` of 200 keys, on 8 connections, at 2,160 a second, and one process of Redis 8.8 at 15,700. The goal is a half.
