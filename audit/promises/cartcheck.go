@@ -156,7 +156,8 @@ func (s cartState) after(o *Op, rememberedFrom time.Duration) (states []any) {
 		}
 		if o.is("LISTED") {
 			if start.listedAs() == o.Reply {
-				if left := o.ttl(); left > 0 { // it is taken at its word
+				// The time left is taken at its word. But a cart's first granted version begins its life anew.
+				if left := o.ttl(); left > 0 && start.version > 0 {
 					start.safeUntil = max(start.safeUntil, o.Call+left)
 				}
 				states = append(states, start)

@@ -27,6 +27,9 @@ CART.GET a/2 -> EXPIRED 0 1
 CART.COMMIT a/1 3 -> OK
 CART.LIST a/ a0 LIMIT 8 ->
 CART.GET a/1 -> COMMITTED 3 3 a/scarce 2
+CART.RESERVE a/4 1 1000 d/hot 1 -> OK
+CART.LIST a/4 a0 LIMIT 9 -> a/4 1 20
+CART.GET a/4 -> EXPIRED 1 1
 STOCK.ADJUST a/3 d/hot -7 f/3/receipt 1 -> OK
 final d/hot -> [43 0 0]
 final a/scarce -> [7 0 0]
@@ -71,7 +74,7 @@ func TestTheJudgeFailsDoctoredSourcingAndListings(t *testing.T) {
 		{"a refused version is listed", "a/1 1 4000", "a/1 2 4000", listing},
 		{"a sold cart is listed", "LIMIT 8 ->", "LIMIT 8 -> a/1 3 1000", listing},
 		{"a cart is listed before it is made", "LIMIT 9 ->\n", "LIMIT 9 -> a/1 1 1000\n", listing},
-		{"the time left is overstated", "a/2 0 10", "a/2 0 9000", listing},
+		{"the time left is overstated", "a/4 1 20", "a/4 1 9000", listing},
 		{"a transfer is listed", "a/2 0 10", "a/2 0 10 a/3 1 10", "listing/not-a-cart"},
 		{"a cart is listed twice", "a/2 0 10", "a/2 0 10 a/2 0 10", "listing/form"},
 		{"the limit is exceeded", "a/1 1 4000", "a/1 1 4000 a/2 0 0", "listing/form"},
