@@ -113,6 +113,31 @@ func TestBytesAreLimitedAndNoneAreSavedUp(t *testing.T) {
 	}
 }
 
+func TestABusyNodeStillSendsAQuarterOfItsBytes(t *testing.T) {
+	n, turns := newNode(t, 0.9), 0
+	n.World.Run(time.Second)
+	for range 100 {
+		n.Budget.Await(Move, Cost{Bytes: 1 << 16}, func() { turns++ })
+	}
+	if n.World.Run(4*time.Second - 10*time.Millisecond); turns != 16 {
+		t.Errorf("%d pieces of 64 KiB began in four seconds, on a busy node of 1 MiB a second", turns)
+	}
+}
+
+func TestAKindHasTheWholeNodeOnlyWhileItGoesOnWithoutCallers(t *testing.T) {
+	idle, busy := newNode(t, 0), newNode(t, 0.2)
+	for _, n := range []*node{idle, busy} {
+		n.World.Run(time.Second)
+		n.TakeTurn(Import, Cost{})
+	}
+	if !idle.HasWholeNode(Import) || idle.HasWholeNode(Scan) || busy.HasWholeNode(Import) {
+		t.Error("only the import on the idle node has all of it")
+	}
+	if idle.World.Run(2 * longPause); idle.HasWholeNode(Import) {
+		t.Error("an import that has ended still has its node")
+	}
+}
+
 func TestJobsRunAFewAtATimeAndAllEnd(t *testing.T) {
 	n := newNode(t, 0.9)
 	running, most, ended := 0, 0, 0

@@ -61,13 +61,13 @@ type group struct {
 	stepper        *sched.Serial
 
 	// stepping guards the rest.
-	phase         phase
-	stopped       *replica.Replica // the last replica, from its stop until another starts
-	rows          *apply.Shared
-	spare         inbox
-	alarmAt       time.Duration
-	verifications map[uint64]*verification
-	departure     departure
+	phase     phase
+	stopped   *replica.Replica // the last replica, from its stop until another starts
+	rows      *apply.Shared
+	spare     inbox
+	alarmAt   time.Duration
+	verifier  verifier
+	departure departure
 
 	applier applier
 	parking parking
@@ -332,11 +332,9 @@ func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadStat
 	oldTerm, was := g.term.Swap(term), keyspace.NodeID(g.leader.Swap(uint32(leader)))
 	switch self := g.host.self.Node; {
 	case was != self && leader == self:
-		g.host.counts.leaders.Add(1)
-		g.noteLeading(true)
+		g.host.leaderships.note(g, true)
 	case was == self && leader != self:
-		g.host.counts.leaders.Add(-1)
-		g.noteLeading(false)
+		g.host.leaderships.note(g, false)
 		g.applier.deposed()
 	}
 	// A follower that has lost its leader goes on holding its entries, so that those who are elected execute theirs first.

@@ -27,7 +27,7 @@ func diskChecks(m *core.Member) []problem.Check {
 	return []problem.Check{{
 		Kind:    "disk-full",
 		Why:     "the disk is nearly full, so a range that has no majority with disk space elsewhere takes only deletes and the ends of holds",
-		Advice:  "delete keys, empty the data folder's aside/, shorten the id window, grow the disk or add nodes",
+		Advice:  "delete keys, move the data folder's aside/ to another disk, shorten the id window, grow the disk or add nodes",
 		Present: func() bool { return m.Host.Health().Full },
 	}, {
 		Kind:    "disk-stalled",
@@ -68,7 +68,7 @@ func linkCheck(m *core.Member) problem.Check {
 func cutOffCheck(m *core.Member) problem.Check {
 	return problem.Check{
 		Kind:    "cut-off",
-		Why:     "most of the nodes that this one works with cannot be heard, so it refuses the commands that need them",
+		Why:     "too few of the nodes that this one works with can be heard for a majority, so it refuses the commands that need them",
 		Advice:  "start them if they are down; otherwise check this node's firewall and routes, and send its clients to another",
 		Lasting: 3 * time.Second,
 		Present: m.CutOff,
