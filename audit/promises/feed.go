@@ -71,6 +71,9 @@ func (n *Node) readFeed(cursor string, options ...any) Page {
 	return Page{next: reply.([]any)[0].(string), events: eventsOf(reply.([]any)[1])}
 }
 
+// idleFeedPause follows a read that gave no events.
+const idleFeedPause = 30 * time.Millisecond
+
 // follow reads page after page, until the cursor is trimmed, or the trial is ending and the feed has run dry.
 func (s *Shop) follow(cursor string, ending *atomic.Bool, read func(cursor string) Page) Reading {
 	reading := Reading{events: map[string][]Event{}}
@@ -89,7 +92,7 @@ func (s *Shop) follow(cursor string, ending *atomic.Bool, read func(cursor strin
 			lastNews = now()
 		}
 		if page.events == nil {
-			time.Sleep(30 * time.Millisecond)
+			time.Sleep(idleFeedPause)
 		}
 	}
 	return reading
@@ -129,6 +132,7 @@ func (s *Shop) followFeed() (finish func() []Stretch) {
 				return
 			}
 			say("   the feed was trimmed")
+			time.Sleep(idleFeedPause)
 		}
 	})
 	return func() []Stretch { ending.Store(true); readers.Wait(); return stretches }
