@@ -205,9 +205,11 @@ func cartFits(ops []*Op, window time.Duration) bool {
 			attempt.Return, inDoubt[o.summed()] = math.MaxInt64, o.Seq == 0 // it stands for its repeats
 		}
 		history = append(history, attempt)
-		if o.reserves() && slices.Contains([]string{"COMMITTED", "RELEASED", "EXPIRED"}, o.Reply) {
-			granted := *o // the cart may have ended between the grant and the reply
-			granted.Reply, attempt.Input = "UNKNOWN", &granted
+		// The cart may have ended between a version's first answer and the reply. That hides no part sale, since one that
+		// was made is OK whatever the ending. But one that was refused has spent its version.
+		if o.takesVersion() && slices.Contains([]string{"COMMITTED", "RELEASED", "EXPIRED"}, o.Reply) {
+			first := *o
+			first.Reply, attempt.Input = "UNKNOWN", &first
 			history = append(history, attempt)
 		}
 	}
@@ -289,7 +291,7 @@ func (r *Record) checkCart(ops, listed []*Op) {
 	if slices.ContainsFunc(ops, func(o *Op) bool { return o.is("CART.SOURCE") }) {
 		promises += " P72"
 	}
-	if r.judge(promises, "carts/no-order-fits", cartFits(ops, r.Window), "%s", story(ops)) && listed != nil {
+	if r.judge(promises, "carts/no-order-fits", cartFits(ops, r.Window), "%s", storyOf(ops)) && listed != nil {
 		all := slices.Concat(ops, listed)
 		slices.SortStableFunc(all, func(a, b *Op) int { return cmp.Compare(a.Ret, b.Ret) })
 		r.judge("P74", "listing/no-order-fits", cartFits(all, r.Window), "%s", storyOf(all))
@@ -325,10 +327,10 @@ func (r *Record) checkVersions(ops []*Op) {
 	for _, read := range ops {
 		if read.is("CART.GET") && read.answered() {
 			forgotten := slices.ContainsFunc(ops, func(o *Op) bool {
-				acknowledged := (o.reserves() || o.is("CART.SELL")) && o.granted() && o.Ret < read.Call
+				acknowledged := o.takesVersion() && o.granted() && o.Ret < read.Call
 				return acknowledged && num(o.Words[2]) > viewOf(read.Reply).version
 			})
-			r.judge("P53", "carts/version-went-back", !forgotten, "%s", story(ops))
+			r.judge("P53", "carts/version-went-back", !forgotten, "%s", storyOf(ops))
 		}
 	}
 }

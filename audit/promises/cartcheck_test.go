@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -94,6 +95,29 @@ func TestTheJudgeOfCartsFailsDoctoredRecords(t *testing.T) {
 		kinds := broken(strings.ReplaceAll(soundTakings, c.sound, c.doctored))
 		if !strings.Contains(strings.Join(kinds, ","), "carts/"+c.kind) {
 			t.Errorf("when %s, the judge finds %q, and not %s", c.name, kinds, c.kind)
+		}
+	}
+}
+
+func TestAPartSaleThatIsToldOfAnEndingMayHaveBeenRefusedButNotMade(t *testing.T) {
+	for _, c := range []struct {
+		units, committed int
+		view             string
+		fits             bool
+	}{
+		{5, 1, "1 1 d/hot 2", true},
+		{5, 1, "1 2 d/hot 2", true},
+		{1, 1, "1 2 d/hot 2", false}, // it had no cause to be refused
+		{1, 2, "2 2 d/hot 1", false}, // it was made
+	} {
+		ops := takingsOf(fmt.Sprintf(`
+			CART.RESERVE a/1 1 900000 d/hot 2 -> OK
+			CART.SELL a/1 2 d/hot %d -> COMMITTED
+			CART.COMMIT a/1 %d -> OK
+			CART.GET a/1 -> COMMITTED %s`, c.units, c.committed, c.view)).Ops["a/1"]
+		ops[1].Ret = ops[2].Ret + time.Millisecond
+		if cartFits(ops, time.Hour) != c.fits {
+			t.Errorf("the judge should say %v of:%s", c.fits, story(ops))
 		}
 	}
 }

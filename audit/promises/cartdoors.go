@@ -70,6 +70,8 @@ func (o *Op) onCart() bool { return strings.HasPrefix(o.Words[0], "CART.") }
 
 func (o *Op) reserves() bool { return o.is("CART.RESERVE", "CART.SOURCE") }
 
+func (o *Op) takesVersion() bool { return o.reserves() || o.is("CART.SELL") }
+
 // granted reports whether a write to a cart has succeeded.
 func (o *Op) granted() bool { return isGrant(o.Reply) }
 
