@@ -129,7 +129,8 @@ func (l *CartsPage) take(p *page, name, value []byte) error {
 		p.More = true
 	case r.State.Ended(), r.Tried.Number == 0 && !r.Settled(): // it has ended, or only begun, since the listing came
 	default:
-		expiry := l.meta.Skipping.For(statedb.Carts, name).Back(r.Expiry())
+		// A change that is under way may yet be refused, so the deadline that it asks for does not count.
+		expiry := l.meta.Skipping.For(statedb.Carts, name).Back(r.Deadline)
 		left := rules.MillisLeft(expiry, l.runningClock, l.meta.Format)
 		p.add(command.Item{Key: strings.Clone(cart), N: r.InForce.Number, M: left})
 	}

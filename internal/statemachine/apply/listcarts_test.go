@@ -125,3 +125,18 @@ func TestAPageOfCartsLooksAtABoundedNumberOfPairs(t *testing.T) {
 	n.expectCartsPage("k", `k1 then "k\x00"`)
 	n.expectCartsPage("k\x00", `z1 then ""`)
 }
+
+func TestAListedCartHasNoTimeFromAChangeThatMayBeRefused(t *testing.T) {
+	n := stocked(t, "k")
+	brief, long := withLines(command.CartReserve, 1, "k", 1), withLines(command.CartReserve, 2, "k", 1000)
+	brief.M, long.M = 1000, 900_000
+	n.expectOfCart("b", brief, "0")
+	call := &command.Call{Request: n.request("a", command.Command{Op: command.CartScan, N: 10})}
+	must(t, n.owner("a").Read(call, n.now))
+	call.Commands[0].KeepArrival(&call.Results[0])
+	n.send(n.request("b", long))
+	must(t, n.owner("a").Read(call, n.now))
+	if listed := call.Results[0].Items; len(listed) != 1 || listed[0].N != 1 || listed[0].M > brief.M {
+		t.Errorf("a cart with a ttl of %d ms is listed as %+v", brief.M, listed)
+	}
+}
