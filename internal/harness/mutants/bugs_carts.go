@@ -21,7 +21,7 @@ var _ = register([]bug{
 		{cartCommands, "CartRelease && !r.State.Ended():", "CartRelease && !r.Finished():"},
 	}},
 	{name: "cart-ending-skips-new-lines", edits: []edit{
-		{cartRecord, "it.Owed || it.Held != 0", "it.Held != 0 || it.Sell != 0"},
+		{cartRecord, "it.Owed || it.Held != 0 || it.Want != 0", "it.Held != 0 || it.Sell != 0"},
 	}},
 	{name: "cart-refusal-undoes-too-little", edits: []edit{
 		{cartNote, "it.Owed && refusal.Code == command.OK", "it.Owed && i < n.Refusals[0].Place"},
@@ -72,6 +72,7 @@ var _ = register([]bug{
 	}},
 	{name: "cart-counts-steps-from-zero", edits: []edit{
 		{cartCommands, "r.Step, r.Withdrawn = at.Time, false", "r.Step, r.Withdrawn = r.Step+1, false"},
+		{"statemachine/apply/locallines.go", "s.record.Step = m.meta.Logical", ""}, // which would date the step again
 	}},
 	{name: "cart-write-leaves-logical-time", edits: []edit{
 		{"statemachine/apply/lines.go", "m.follow(write.Step)", ""},
