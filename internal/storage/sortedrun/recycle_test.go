@@ -35,7 +35,7 @@ func evictable(t *testing.T) (_ *Run, evict func() bool) {
 func TestAnEvictedIndexIsRecycledAndNoStackKeepsIt(t *testing.T) {
 	r, evict := evictable(t)
 	var cache StackCache
-	stack := r.folder.NewStack(&cache, r, []*Run{r})
+	stack := r.folder.NewStack(&cache, r, []*Run{r}, Recency{})
 	must(t, NewMerge([]*Run{r}, nil, nil).Close())
 	if !evict() {
 		t.Error("the index has been left to the garbage collector")
@@ -59,5 +59,18 @@ func TestAMergeKeepsItsIndexFromBeingRecycled(t *testing.T) {
 	}
 	if err := m.Close(); err != nil || pairs != r.Pairs {
 		t.Errorf("the merge has read %d pairs of %d: %v", pairs, r.Pairs, err)
+	}
+}
+
+func TestOnlyTheIndexesOfFilesThatAreNotInUseAge(t *testing.T) {
+	f := newFolder(t, roomy)
+	inUse, unused := write(t, f, map[string]string{"a": "value"}), write(t, f, map[string]string{"b": "value"})
+	f.SetIndexLimit(2 * f.IndexBytes())
+	f.SetUses([]Use{{Run: inUse}}, func(int) {})
+	for range 20 {
+		must(t, f.Sweep())
+	}
+	if kept := [...]bool{inUse.reader.Load() != nil, unused.reader.Load() != nil}; kept != [...]bool{true, false} {
+		t.Errorf("whether the file in use, and the other, have their indexes: %v", kept)
 	}
 }

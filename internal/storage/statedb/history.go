@@ -34,15 +34,6 @@ func worthMergingHistory(some, all total) bool {
 	return some.bytes <= DefaultTreeBytes || !hasLargeValues && some.bytes <= all.bytes/historyRunShare
 }
 
-// journalShares returns how many times Policy.TreeBytes a tree may have in the journal, while there is memory to spare.
-// The History waits until it nearly fills a file, since no later merge will.
-func (t Tree) journalShares() int64 {
-	if t == History {
-		return defaultFileBytes/DefaultTreeBytes - 1
-	}
-	return 1
-}
-
 // needsPass reports whether a wasteful tree is a History of more than one file's size. A merge of all its runs would
 // give each file changes of every age, so that none could be dropped until the newest was trimmed.
 func (c candidate) needsPass() bool {
