@@ -30,6 +30,8 @@ const (
 	// Each run costs a look-up a miss of the TLB, so runs are merged in twos where look-ups outnumber the pairs that are
 	// saved. Nobody looks up the History, and most of its runs reach a file unmerged.
 	narrowFanIn, usualFanIn, historyFanIn = 2, 4, 16
+	// A run that is covered costs a look-up nothing: see recent.go.
+	coveredFanIn = 16
 	// tinyRunBytes is the size below which runs are merged in twos, whatever the fan-in.
 	// A run takes about a quarter of that in memory besides its bytes, and a node may have 80,000 trees.
 	tinyRunBytes = 2 << 10
@@ -53,12 +55,17 @@ func (r *Range) fanIn(t Tree, inMemory bool) int64 {
 }
 
 // bySize returns how many of a tree's newest layers should be merged, among those that may be.
-func (t Tree) bySize(layers []layer, allowed int, fanIn int64) (n int) {
+func (r *Range) bySize(t Tree, allowed int, inMemory bool) (n int) {
+	layers, coverage, uncoveredFanIn := r.trees[t].current(), r.trees[t].recency.coverage(), r.fanIn(t, inMemory)
 	var newer int64
 	for from := 0; from < allowed; {
 		to := from + runLength(layers[from:])
 		bytes := sum(layers[from:to]).bytes
 		isBase := to == len(layers) && layers[from].InFile()
+		fanIn := uncoveredFanIn
+		if coverage.covers(&layers[from]) {
+			fanIn = coveredFanIn
+		}
 		if newer >= t.dueAt(bytes, isBase, fanIn) && to <= allowed {
 			n = to
 		}
@@ -175,7 +182,7 @@ func (r *Range) mergeInMemory(b *batch, t Tree) error {
 	layers := tree.current()
 	n := sort.Search(leading(layers, false), func(n int) bool { return !sum(layers[:n+1]).small() })
 	wasteful := sum(layers).small() && r.wasteful(t)
-	n = t.bySize(layers, n, r.fanIn(t, true))
+	n = r.bySize(t, n, true)
 	if wasteful {
 		n = len(layers)
 	} else if n < 2 {
@@ -194,12 +201,24 @@ func (r *Range) mergeInMemory(b *batch, t Tree) error {
 	} else {
 		made[0].firstSave, made[0].lastSave, made[0].journalBytes = layers[n-1].firstSave, layers[0].lastSave, in.journalBytes
 	}
+	m.passOnSerial(made)
 	tree.replace(0, n, made...)
 	r.store.retire(m.inputs)
 	if tree.noteMerged(m, made); in.files > 0 || m.garbage+m.splits > 0 {
 		r.stageFiles(b)
 	}
 	return nil
+}
+
+// passOnSerial gives a merge's output the earliest Serial of its inputs.
+func (m *merge) passOnSerial(made []layer) {
+	earliest := m.inputs[0].serial
+	for i := range m.inputs {
+		earliest = min(earliest, m.inputs[i].serial)
+	}
+	for i := range made {
+		made[i].serial = earliest
+	}
 }
 
 // retire lets later saves have the memory of layers that have just left their tree.
@@ -273,7 +292,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 			in := sum(layers[:last+1])
 			return in.bytes > quota || t == History && !worthMergingHistory(in, all)
 		})
-		n = max(n, t.bySize(layers, free, r.fanIn(t, false)))
+		n = max(n, r.bySize(t, free, false))
 		needed = sum(layers[:n]).bytes
 	default:
 		return nil
@@ -415,6 +434,7 @@ func (c *Compaction) commit(made []layer) error {
 	for i := range made {
 		made[i].lastSave = c.inputs[0].lastSave
 	}
+	c.passOnSerial(made)
 	tree.replace(from, from+len(c.inputs), made...)
 	r.store.retire(c.inputs)
 	tree.noteMerged(c.merge, made)
