@@ -94,7 +94,7 @@ func (f *modelFleet) run(d time.Duration) (transfers int) {
 }
 
 func (f *modelFleet) measure(n *modelNode, heard []placement.Load) {
-	signs := Signs{Cores: 4, Shedding: n.rate() > n.limit, Neighbourhood: Neighbourhood{Own: UsageOf(n.load)}}
+	signs := Signs{Processors: cores(4), Shedding: n.rate() > n.limit, Neighbourhood: Neighbourhood{Own: UsageOf(n.load)}}
 	for _, id := range n.neighbours {
 		if id != n.id {
 			signs.Add(UsageOf(heard[id]), heard[id].Strain, false)

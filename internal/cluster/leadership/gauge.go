@@ -28,6 +28,10 @@ const (
 	firstHold, longestHold = 5 * time.Minute, time.Hour
 	riseEvery              = 15 * time.Second
 
+	// A node has room to spare, and needs no hold, while a step up would leave its processors less than roomyShare as
+	// occupied as they were under pressure. It then rises by up to mostRise in each nextCutAfter.
+	roomyShare, mostRise = 0.95, 2
+
 	// evidenceTime is how long the probes take to forget a node's past. One that is still impaired so long after it has
 	// withdrawn is impaired whatever it leads, and one that has been prompt for so long leads again.
 	evidenceTime = 3 * time.Second
@@ -78,7 +82,7 @@ func (n Neighbourhood) canSpareOne() bool {
 
 // Signs are what a Gauge is told of its node.
 type Signs struct {
-	Cores int
+	liveness.Processors
 	liveness.Finding
 	Shedding bool // it has just refused commands for its load
 	// Importing says that an import has the whole node. That goes as fast as the node can, so the pressure that it
@@ -97,7 +101,9 @@ type Outcome struct {
 // Gauge finds a node's capacity by feedback. It is pure, and the zero Gauge is that of a healthy node.
 //
 // A node that has been relieved always looks well, so looking well is no reason to give it the same load again. Its
-// level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold.
+// level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold. But processors that
+// have fallen idle are a reason: whatever took them has gone, as a virtual machine's noisy neighbour does in seconds.
+// Without that rule, spells that strike every node in turn would lower all levels faster than any could rise.
 type Gauge struct {
 	cores int
 	level float64
@@ -108,10 +114,44 @@ type Gauge struct {
 	hold, riseAt time.Duration
 	isRising     bool // the hold is over, so a step down is a relapse
 
+	room       room
 	withdrawal withdrawal
 	// The node does not withdraw before staysUntil, since its last withdrawal turned out to be a mistake.
 	staysUntil time.Duration
 	isNeeded   bool // the mistake was that its neighbours could not cope, so until then it bears being impaired
+}
+
+// room compares how occupied a node's processors are with how they were when its level last fell.
+type room struct {
+	pressedSum, pressedCount float64 // over the signs of the present pressure
+	whenLowered              float64 // their mean then
+	// mostSince is the most that they have been since a time, at which the node was last pressed or judged.
+	mostSince float64
+	since     time.Duration
+}
+
+func (r *room) notePressed(now time.Duration, occupied float64) {
+	r.pressedSum, r.pressedCount, r.mostSince, r.since = r.pressedSum+occupied, r.pressedCount+1, 0, now
+}
+
+func (r *room) noteLowered(now time.Duration) {
+	if r.pressedCount > 0 {
+		*r = room{whenLowered: r.pressedSum / r.pressedCount, since: now}
+	}
+}
+
+// rise returns by what factor a node that is not pressed may raise its level now. Even if all of its processors' work
+// grew with its level, they would stay less occupied than they were under pressure.
+func (r *room) rise(now time.Duration, occupied float64) float64 {
+	r.pressedSum, r.pressedCount, r.mostSince = 0, 0, max(r.mostSince, occupied)
+	if now < r.since+nextCutAfter {
+		return 1
+	}
+	most, allowed := r.mostSince, roomyShare*r.whenLowered
+	if r.mostSince, r.since = 0, now; most/step >= allowed {
+		return 1
+	}
+	return min(allowed/most, mostRise)
 }
 
 // withdrawal is a spell in which a node leads nothing, because it is impaired.
@@ -132,6 +172,7 @@ func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
 			g.pressedSince = now
 		}
 		g.pressedUntil = now + pressureLasts
+		g.room.notePressed(now, s.Occupied)
 	}
 	switch {
 	case g.withdrawal.cause != "":
@@ -199,12 +240,15 @@ func (g *Gauge) lower(now time.Duration, by float64) {
 	}
 	g.level, g.hold, g.isRising = max(g.level*by, leastLevel), max(g.hold, firstHold), false
 	g.pressedSince, g.riseAt = now, now+g.hold
+	g.room.noteLowered(now)
 }
 
 func (g *Gauge) recover(now time.Duration, s Signs) {
 	// If the others are pressed in its stead, a node tries again at once, unless a second try has failed already.
 	mayRetry := s.isMostlyPressed() && g.hold == firstHold && !g.isRising && now >= g.pressedUntil+nextCutAfter
-	switch {
+	switch rise := g.room.rise(now, s.Occupied); {
+	case g.level < 1 && rise > 1:
+		g.level = min(g.level*rise, 1)
 	case g.level < 1 && (now >= g.riseAt || mayRetry):
 		g.level, g.riseAt, g.isRising = min(g.level/step, 1), now+riseEvery, true
 	case g.level == 1 && now >= g.riseAt+g.hold:

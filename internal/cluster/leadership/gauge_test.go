@@ -6,10 +6,13 @@ import (
 
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/cluster/placement"
+	"github.com/larchkv/larch/internal/network/liveness"
 )
 
 // period is how often these tests observe a node.
 const period = 100 * time.Millisecond
+
+func cores(n int) liveness.Processors { return liveness.Processors{Cores: n} }
 
 // group is nodes of one core each, which share a load at once in proportion to their capacities.
 type group struct {
@@ -17,6 +20,8 @@ type group struct {
 	load     float64
 	limits   []float64
 	impaired []bool
+	// occupied, unless it is nil, says how occupied a node's processors are.
+	occupied func(node int) float64
 	isImport bool // the load is an import's, and the nodes have no callers
 	gauges   []Gauge
 	outcomes []Outcome
@@ -26,7 +31,7 @@ func newGroup(load float64, limits ...float64) *group {
 	n := len(limits)
 	g := &group{load: load, limits: limits, impaired: make([]bool, n), gauges: make([]Gauge, n), outcomes: make([]Outcome, n)}
 	for i := range n {
-		g.outcomes[i] = g.gauges[i].Observe(0, Signs{Cores: 1})
+		g.outcomes[i] = g.gauges[i].Observe(0, Signs{Processors: cores(1)})
 	}
 	return g
 }
@@ -48,9 +53,12 @@ func (g *group) led(node int) float64 {
 func (g *group) run(d time.Duration) (changes int) {
 	for end := g.now + d; g.now < end; g.now += period {
 		for i, was := range g.outcomes {
-			s := Signs{Cores: 1, Shedding: g.led(i) > g.limits[i], Neighbourhood: Neighbourhood{Own: Usage(g.led(i) / was.Capacity)}}
+			s := Signs{Processors: cores(1), Shedding: g.led(i) > g.limits[i], Neighbourhood: Neighbourhood{Own: Usage(g.led(i) / was.Capacity)}}
 			if s.Importing = g.isImport; g.impaired[i] {
 				s.Impaired = health.CPU
+			}
+			if g.occupied != nil {
+				s.Occupied = g.occupied(i)
 			}
 			for other, o := range g.outcomes {
 				if other != i {
@@ -95,6 +103,39 @@ func TestAWeakNodeFindsItsShareWithinAMinuteAndIsTriedLessAndLessOften(t *testin
 	g.limits[0] = 100
 	if g.run(longestHold + time.Minute); g.outcomes[0].Level != 1 {
 		t.Errorf("it has been mended, and its level stays at %.2f", g.outcomes[0].Level)
+	}
+}
+
+// The host of each machine in turn takes most of its processors, for half a minute.
+func TestSpellsOfStolenTimeDoNotAddUp(t *testing.T) {
+	g := newGroup(300, 100, 100, 100, 100, 100, 100)
+	g.occupied = func(node int) float64 { return min(1, 1-g.limits[node]/200+g.led(node)/200) } // following takes half
+	for spell := range 12 {
+		g.limits[spell%4] = 20
+		if g.run(30 * time.Second); g.outcomes[spell%4].Level > step*step {
+			t.Errorf("in spell %d the level stays at %.2f", spell, g.outcomes[spell%4].Level)
+		}
+		g.limits[spell%4] = 100
+	}
+	g.run(30 * time.Second)
+	for node := range g.limits {
+		if led := g.led(node); led < 35 || led > 65 {
+			t.Errorf("node %d leads %.0f, where an even share is 50", node, led)
+		}
+	}
+}
+
+func TestANodeRisesEarlyOnlyIfItsProcessorsHaveMoreRoomThanUnderPressure(t *testing.T) {
+	for name, occupied := range map[string]func(shareOfLimit float64) float64{
+		"short of processors": func(share float64) float64 { return min(share, 1) },
+		"short of disk":       func(share float64) float64 { return 0.2 + share/10 },
+	} {
+		g := newGroup(240, 55, 100, 100)
+		g.occupied = func(node int) float64 { return occupied(g.led(node) / g.limits[node]) }
+		g.run(time.Minute)
+		if changes := g.run(4 * time.Minute); changes > 0 || g.led(0) > 55 {
+			t.Errorf("a node that is %s makes %d more changes, and leads %.0f", name, changes, g.led(0))
+		}
 	}
 }
 
@@ -153,7 +194,7 @@ func TestANodeThatWasImpairedWhileIdleComesBackWhole(t *testing.T) {
 
 func TestAHotKeyIsNotTheFaultOfItsNode(t *testing.T) {
 	var g Gauge
-	s := Signs{Cores: 1, Shedding: true, Neighbourhood: Neighbourhood{Own: 300}}
+	s := Signs{Processors: cores(1), Shedding: true, Neighbourhood: Neighbourhood{Own: 300}}
 	s.Add(100, placement.AtEase, false)
 	for now := time.Duration(0); now < time.Minute; now += period {
 		if o := g.Observe(now, s); o.Level != 1 {
@@ -174,7 +215,7 @@ func TestAPassingFaultCostsAMinuteAtMost(t *testing.T) {
 
 func TestANodeThatIsSlowBeforeItLeadsAnythingLosesNoCapacity(t *testing.T) {
 	var g Gauge
-	s := Signs{Cores: 1}
+	s := Signs{Processors: cores(1)}
 	s.Add(100, placement.AtEase, false)
 	s.Impaired = health.CPU
 	g.Observe(0, s)

@@ -25,9 +25,10 @@ import (
 type Config struct {
 	Runtime  sched.Runtime
 	Liveness *liveness.Tracker
-	Cores    func() int // that the process can use just now
-	Observer observe.Observer
-	Logger   *slog.Logger
+	// Processors describes the node's cores as they are now. It must not block.
+	Processors func() liveness.Processors
+	Observer   observe.Observer
+	Logger     *slog.Logger
 }
 
 // Self is the node that a Governor looks after. None of the functions may block.
@@ -47,7 +48,7 @@ type Governor struct {
 // New returns a Governor that reports the node's full capacity until it has looked.
 func New(cfg Config) *Governor {
 	g := &Governor{cfg: cfg}
-	g.outcome.Store(new(g.gauge.Observe(cfg.Runtime.Now(), Signs{Cores: cfg.Cores()})))
+	g.outcome.Store(new(g.gauge.Observe(cfg.Runtime.Now(), Signs{Processors: cfg.Processors()})))
 	return g
 }
 
@@ -59,8 +60,8 @@ func (g *Governor) Slow() health.Slowness { return g.outcome.Load().Slow }
 
 // Look takes in the signs of the node. It is to be called after each tick of the node's liveness.Tracker.
 func (g *Governor) Look(self Self) {
-	was, signs := g.Outcome(), Signs{Cores: g.cfg.Cores(), Finding: g.cfg.Liveness.Finding(), Shedding: self.Shedding()}
-	if isUntroubled := signs == (Signs{Cores: signs.Cores}) && was.Level == 1 && was.Slow == ""; !isUntroubled {
+	was, signs := g.Outcome(), Signs{Processors: g.cfg.Processors(), Finding: g.cfg.Liveness.Finding(), Shedding: self.Shedding()}
+	if isUntroubled := signs == (Signs{Processors: signs.Processors}) && was.Level == 1 && was.Slow == ""; !isUntroubled {
 		signs.Neighbourhood, signs.Importing = g.survey(self), self.Importing()
 	}
 	if is := g.gauge.Observe(g.cfg.Runtime.Now(), signs); is != was {

@@ -56,9 +56,15 @@ func (r *receiver) prepare(id keyspace.RangeID, as role) (ready bool) {
 // one.
 func (r *receiver) isStopping(id keyspace.NodeID) bool { return r.cfg.Liveness.Get(id).Leaving }
 
+func (r *receiver) isPressed(id keyspace.NodeID) bool {
+	load, _ := placement.ParseLoad(r.cfg.Liveness.Get(id).Load)
+	return load.Strain == placement.Pressed
+}
+
 // isForBalance reports whether a leadership is offered only for the sake of balance, and so must be paid for.
+// One that relieves a pressed node is not, or a node that had spent its budget would stay idle beside an overload.
 func (r *receiver) isForBalance(from keyspace.NodeID, o message) bool {
-	if isScattered := o.yes; isScattered || r.isStopping(from) {
+	if isScattered := o.yes; isScattered || r.isStopping(from) || r.isPressed(from) {
 		return false
 	}
 	status, isHeld := r.cfg.Host.Replica(o.rangeID)

@@ -1,6 +1,7 @@
 package rebalancer_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -186,5 +187,23 @@ func TestCapacitiesThatKeepChangingCannotOutrunTheBudget(t *testing.T) {
 	}
 	if early, late := flap(90*time.Second), flap(time.Minute); early < 32 || late > 2*len(c.Machines) {
 		t.Errorf("there were %d transfers at first, and then %d in a minute", early, late)
+	}
+}
+
+func TestANodeThatHasSpentItsBudgetStillRelievesAPressedOne(t *testing.T) {
+	c := newChain(t, 3)
+	m := c.Machine(2)
+	for range 15 {
+		for _, m.Cores = range []int{8, 1} {
+			c.Run(3 * time.Second)
+		}
+	}
+	m.Cores = 2
+	c.Run(5 * time.Second)
+	busiest := slices.MaxFunc(c.Machines, func(a, b *cluster.Machine) int { return cmp.Compare(c.led(a), c.led(b)) })
+	limit := 0.5 * c.led(busiest)
+	c.limits[busiest.ID-1] = limit
+	if c.Run(40 * time.Second); c.led(busiest) > limit {
+		t.Errorf("%v still leads %.0f commands a second, and can serve %.0f", busiest, c.led(busiest), limit)
 	}
 }

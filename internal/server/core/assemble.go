@@ -67,8 +67,7 @@ func assemble(c *Core) (*Member, error) {
 	})
 	m.Carts = m.newCartDriver(cfg)
 	m.Governor = leadership.New(leadership.Config{
-		Runtime: rt, Liveness: m.Liveness, Cores: func() int { return cfg.Processors().Cores },
-		Observer: cfg.Observer, Logger: cfg.Logger,
+		Runtime: rt, Liveness: m.Liveness, Processors: cfg.Processors, Observer: cfg.Observer, Logger: cfg.Logger,
 	})
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
