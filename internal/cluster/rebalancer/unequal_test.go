@@ -192,18 +192,15 @@ func TestCapacitiesThatKeepChangingCannotOutrunTheBudget(t *testing.T) {
 
 func TestANodeThatHasSpentItsBudgetStillRelievesAPressedOne(t *testing.T) {
 	c := newChain(t, 3)
-	m := c.Machine(2)
-	for range 15 {
-		for _, m.Cores = range []int{8, 1} {
-			c.Run(3 * time.Second)
-		}
+	for turn := range 60 { // each node in turn is the largest, until none can pay for another leadership
+		c.Machines[turn%3].Cores = 16
+		c.Run(3 * time.Second)
+		c.Machines[turn%3].Cores = 0
 	}
-	m.Cores = 2
-	c.Run(5 * time.Second)
 	busiest := slices.MaxFunc(c.Machines, func(a, b *cluster.Machine) int { return cmp.Compare(c.led(a), c.led(b)) })
-	limit := 0.5 * c.led(busiest)
+	limit := 0.4 * c.led(busiest)
 	c.limits[busiest.ID-1] = limit
-	if c.Run(40 * time.Second); c.led(busiest) > limit {
+	if c.Run(45 * time.Second); c.led(busiest) > limit {
 		t.Errorf("%v still leads %.0f commands a second, and can serve %.0f", busiest, c.led(busiest), limit)
 	}
 }
