@@ -20,4 +20,7 @@ It then costs, once, what the store would have stored without the rule.
 A split that takes minutes must not hold up its range's repairs and transfers, for which the rebalancer waits. So after 256 steps its caller is told that the range is getting ready,
 and the rest goes on by itself, as a chore. It stops if the disks are full.
 
+An independent review then stopped the leader during such a split, and callers waited up to 6.5 s. Its followers were up to 800 steps behind. Each step was 20 bytes and 8 ms of work,
+and all that bounds a backlog counts bytes. So a step is now padded to 32 KiB, which is about as many bytes of ordinary writes as take that long.
+
 The test is `TestARecoveryFromBeforeASplitSellsNoKeyTwice`.

@@ -22,6 +22,9 @@ const (
 	awaitedSteps = 256
 	// stepTime is about what a step costs its three replicas together; see loadRowTime.
 	stepTime = 6 * time.Millisecond
+	// After its first few, each step is padded to the size of as many writes as take that long. Its followers could
+	// otherwise fall minutes behind, and be taken for current. To wait for them would need their applied indexes.
+	unpaddedSteps, stepBytes = 8, 32 << 10
 )
 
 // Split divides the range led here that holds key; child must be an unused id.
@@ -81,6 +84,9 @@ func (h *Host) prepareSplit(g *group, key string, done func(error), ready func(d
 				return
 			}
 			cmd := entry.AdminCommand{Kind: entry.PrepareSplit, Epoch: r.Range().Epoch, Key: key}
+			if steps >= unpaddedSteps {
+				cmd.Padding = stepBytes
+			}
 			r.ProposeAdmin(cmd, h.later(func(err error) {
 				isRefused := errors.Is(err, replica.ErrChanged)
 				switch hasChanged := g.desc.Load().Epoch != cmd.Epoch; {

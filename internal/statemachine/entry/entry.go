@@ -79,7 +79,7 @@ const (
 const Upgrade Kind = 32
 
 // PrepareSplit readies some of the range's carts for a split at Key, and is refused once all are ready.
-// It also uses Epoch. It is new in format 11.
+// It also uses Epoch and Padding. It is new in format 11.
 const PrepareSplit Kind = 33
 
 // Skip has the range's clock leave out a stretch, so long after the entry as its At says. It also uses Epoch.
@@ -88,6 +88,9 @@ const Skip Kind = 40
 
 // skipTag is that of AdminCommand.Skip.
 const skipTag byte = 40
+
+// paddingTag is that of AdminCommand.Padding.
+const paddingTag byte = 33
 
 // voterTag comes before each of a Change's Voters.
 const voterTag byte = 1
@@ -108,6 +111,8 @@ type AdminCommand struct {
 	Bytes   int64 // what to add to the estimated size of the range's rows
 	Awaited bool  // by an operator, and so not to be left until the node has time
 	Skip    calendar.Skip
+	// Padding is a number of zeros that follow. Whatever bounds a replica's backlog goes by the bytes of its entries.
+	Padding int
 
 	Automatic bool // no operator has asked for the split
 	Freeze    keyspace.Freeze
@@ -245,6 +250,9 @@ func (c *AdminCommand) appendOptional(b []byte) []byte {
 		b = wire.Int(wire.Int(append(b, skipTag), c.Skip.At), c.Skip.By)
 	}
 	b = wire.OptionalUint(b, formatTag, c.Format)
+	if c.Padding > 0 {
+		b = wire.Bytes(append(b, paddingTag), make([]byte, c.Padding))
+	}
 	return wire.EndOptional(b, start)
 }
 
@@ -257,6 +265,8 @@ func (c *AdminCommand) readOptional(r *wire.Reader) {
 			c.Format = formats.Version(r.Uint())
 		case skipTag:
 			c.Skip = calendar.Skip{At: time.Duration(r.Int()), By: time.Duration(r.Int())}
+		case paddingTag:
+			c.Padding = len(r.Bytes())
 		case automaticTag:
 			c.Automatic = true
 		case freezeTag:
