@@ -1,6 +1,7 @@
 package rebalancer_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -186,5 +187,20 @@ func TestCapacitiesThatKeepChangingCannotOutrunTheBudget(t *testing.T) {
 	}
 	if early, late := flap(90*time.Second), flap(time.Minute); early < 32 || late > 2*len(c.Machines) {
 		t.Errorf("there were %d transfers at first, and then %d in a minute", early, late)
+	}
+}
+
+func TestANodeThatHasSpentItsBudgetStillRelievesAPressedOne(t *testing.T) {
+	c := newChain(t, 3)
+	for turn := range 60 { // each node in turn is the largest, until none can pay for another leadership
+		c.Machines[turn%3].Cores = 16
+		c.Run(3 * time.Second)
+		c.Machines[turn%3].Cores = 0
+	}
+	busiest := slices.MaxFunc(c.Machines, func(a, b *cluster.Machine) int { return cmp.Compare(c.led(a), c.led(b)) })
+	limit := 0.4 * c.led(busiest)
+	c.limits[busiest.ID-1] = limit
+	if c.Run(45 * time.Second); c.led(busiest) > limit {
+		t.Errorf("%v still leads %.0f commands a second, and can serve %.0f", busiest, c.led(busiest), limit)
 	}
 }
