@@ -17,7 +17,7 @@ larch bench --local --cores 1 --memory 2GiB --profile larchmont --keys 1000000 -
 # And --via redis-streamed or grpc-frames, with --connections 12.
 ```
 
-On the AMD EPYC VM, the Go client held 9,000 carts a second, and the other two missed 7,000. So the loads below are between two and three times the held rates.
+On an AMD EPYC VM, the usual second's p99 was 19 ms at 9,000 carts a second by the Go client, and about 30 at 7,000 by the other two. So the loads below are at least twice the held rates.
 
 ## Where the CPU went
 

@@ -45,8 +45,8 @@ func TestAConnectionThatServesShoppersIsRefusedHoweverDeepItsPipeline(t *testing
 			calls = append(calls, next(t, submitted))
 		}
 		overload.Impose(s.clients)
-		c.send("STOCK.GET last")
-		if want != "-TRYAGAIN" {
+		c.send("STOCK.GET last", "CART.RELEASE sign")
+		for calls[len(calls)-1].Key != "sign" {
 			calls = append(calls, next(t, submitted))
 		}
 		for _, call := range calls {
