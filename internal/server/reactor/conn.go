@@ -127,6 +127,10 @@ func (c *Conn) Submit(to command.Submitter, calls []*command.Call) {
 	c.batch.add(to, calls)
 }
 
+// Weigh is for the Protocol, after it has submitted a call that stands for so many more. They are then work for a long
+// task, and not for whoever polls the sockets.
+func (c *Conn) Weigh(moreCalls int) { c.batch.calls += moreCalls }
+
 // Admit is for the Protocol, during a turn. It reports whether the node takes on a command that it would have to route.
 // If not, the Protocol refuses the command at once, which costs a small part of an answer. That invites a retry, so a
 // command that has been here for the id window is let in, to be judged as any such is.

@@ -33,6 +33,7 @@ func (c *conn) submitGlance(t *task) {
 	t.sent = c.pipeline.now
 	c.Inbox.Expect(1)
 	c.Submit((*glancer)(c.server), []*command.Call{&q.Call})
+	c.Weigh(len(t.parts) - 1)
 }
 
 // glancer is a Server as the command.Submitter of glances.
