@@ -1,6 +1,6 @@
 # An overloaded node refuses at its ports, keeps its batches large, and gives followers longer turns
 
-**State: by the Go client the goals are about met. By the Redis port and gRPC the cluster makes its best rate or nearly, and recovers within 2 s, but the p99 is 140 to 150 ms and not 100.**
+**State: by the Go client the usual p99 is under 100 ms. By the Redis port and gRPC it is 125 to 160 ms, which misses the goal. All recover within 2 s. Whether a minute's overload makes 90% of the best rate is not shown.**
 
 ## The problem
 
@@ -65,6 +65,33 @@ A cell has carts a second, and then the p99 of accepted attempts in ms.
 - **Most of the gain in carts is the favour to reserves.** By the Go client, commands answered rose only from 191,000-209,000 a second to 221,000. By Redis they fell from 152,000-163,000 to 140,000.
 - **The cost is a longer queue.** In its worst second the Go client's p99 was 236 ms, and 27,000 attempts timed out in 11 s. Before, that was 1 to 7,400.
 - With the fixed floor and no rule, the followers' backlog grew from 4 to 13 MB in ten seconds. With the floor that falls it reached 5.6.
+
+### For a whole minute
+
+One run each of the build that was kept, with `--fault-for 60s`. The build before was not run for so long.
+
+| Offered | Carts a second | Accepted p99: usual second, worst | Refusals' p99 | Timed out in 42 s | The p99 2 s afterwards | Followers' backlog, MB |
+|---|--:|--:|--:|--:|--:|--:|
+| Go client, 22,000 | 14,528 | 80, 131 | 40 | 43 | 20 | 6.0 to 6.1 |
+| Redis, streamed, 17,000 | 8,668 | 126, 233 | 128 | 1,482 | 18 | 3.9 to 4.2 |
+| gRPC as bare frames, 14,000 | 6,670 | 159, 184 | 191 | 244,483 | 19 | 4.1 |
+| Go client, `--no-rule`, 12,000 | 6,890 | 102, 131 | 31 | 12,362 | 10 | 7.4 to 6.6 |
+
+**These rates are a quarter to a third below those of 16 s.** The backlog is steady, so they are not borrowed. The store is also older, and the machine may have been busier. We did not measure the best rate of a store of that age, and so cannot say what share of it they are.
+The generator left 52,835 of gRPC's commands unsent, and one expiry was late without the rule.
+
+## The interfaces without an overload
+
+One trial of 5 s at each rate, on three four-core nodes with 3 million rows and a young store. The generator had seven cores. A cell has the worst of the four p99s in ms, and then the CPU µs a cart.
+
+| Carts a second | 7,500 | 15,000 | 22,500 | 30,000 |
+|---|---|---|---|---|
+| The Go client | | 4.1, 387 | 5.6, 325 | 8.1, 256 |
+| The Redis port | | 4.7, 432 | 6.6, 344 | 16.1, 293 |
+| With TLS and a token | | 23.2, 263 | 41.5, 251 | 23.4, 251 |
+| From 1,000 Go clients | 1.2, 1,012 | 29.3, 459 | 48.1, 361 | |
+
+No row found its limit. At 30,000 the Redis port took 14% more CPU than the Go client, and TLS none that we could see. The last two rows say nothing of latency, since the generator lagged by 9 to 30 ms in four of their six trials. With 1,000 clients it had used up its cores.
 
 ## What else was tried
 
