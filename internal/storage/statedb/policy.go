@@ -295,7 +295,7 @@ func (r *Range) crowded(t Tree) bool {
 func (r *Range) overdue(t Tree) bool {
 	layers := r.trees[t].current()
 	waitingBytes := sum(layers[:leading(layers, false)]).journalBytes
-	return t != History && waitingBytes/2 >= r.store.policy.Load().TreeBytes*r.journalShares(t) || r.crowded(t)
+	return t != History && waitingBytes/(r.journalShares(t)+1) >= r.store.policy.Load().TreeBytes || r.crowded(t)
 }
 
 // choose returns the wasteful trees to compact next, the first last, and those that must make do with a pass.
