@@ -20,6 +20,8 @@
 // Runs are merged as follows:
 //
 //   - Of like size: four at once; two for rows that are being looked up, and for such ids while they are in memory.
+//   - Covered runs, which a tree's table of recent keys lets look-ups pass over: sixteen at once, or as soon as the table
+//     no longer reaches back to the oldest of them. A tree that is often scanned counts none as covered.
 //   - The oldest of the rows: when the others have reached a quarter of it.
 //   - The oldest of the ids, or of the carts: when the others are as large.
 //   - Files of the history: only if they are small and many. Most are written once, and deleted whole.

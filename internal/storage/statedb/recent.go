@@ -11,7 +11,7 @@ import (
 // This file keeps a table of sortedrun.RecentKeys for each tree that is both searched and saved.
 //
 // A run is covered while that table reaches back to all of its keys. A look-up pays nothing for a covered run that lacks
-// its key, so nothing is gained by merging those early. They pile up, and are then merged all at once. Every other run
+// its key, so nothing is gained by merging those early. They gather, and are then merged all at once. Every other run
 // is merged as if there were no table, so a tree that has none, or has just been given a new one, needs no rule of its own.
 
 const (
@@ -25,7 +25,7 @@ const (
 	leastRecentBytes, shrinkFactor = 4 * sortedrun.RecentBucketBytes, 2
 	// dividedPercent of the tables' memory goes by rates. The rest is for those that are somewhat too large.
 	dividedPercent = 75
-	// A scan must read every run, covered or not. One scan of a pile costs what piling saves on pairsPerScan.
+	// A scan must read every run, covered or not. One scan of gathered runs costs what they save on pairsPerScan.
 	pairsPerScan = 256
 )
 
@@ -35,7 +35,7 @@ type recency struct {
 	last sortedrun.Serial
 
 	pairRate, scanRate int64 // of what is saved, and of Excerpts
-	// isScanned says that the scans were too many for runs to pile up, at the last review.
+	// isScanned says that the scans were too many for runs to gather, at the last review.
 	isScanned bool
 }
 

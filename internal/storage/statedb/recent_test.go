@@ -134,7 +134,7 @@ func TestATableOfRecentKeysIsReplacedWhenItsSerialsRunOut(t *testing.T) {
 	}
 }
 
-func TestRunsPileUpUnlessTheirTreeIsOftenScanned(t *testing.T) {
+func TestRunsGatherUnlessTheirTreeIsOftenScanned(t *testing.T) {
 	mostRuns := func(scans int) (most int) {
 		s := newBusyStore(t, 1, 8<<20)
 		for round := range 200 {
