@@ -135,11 +135,12 @@ func (r *Range) newMerge(t Tree, n int) *merge {
 		m.garbage, m.splits = r.trees[t].garbage, r.trees[t].splits
 	}
 	in, fileBytes := sum(m.inputs), r.store.fileBytes()
-	if in.bytes > fileBytes { // each file has a filter of its own
-		in.pairs = 1 + in.pairs*fileBytes/in.bytes*9/8
+	filePairs := in.pairs
+	if in.bytes > fileBytes { // each file has a filter of its own, and ends a little early if that is full
+		filePairs = 1 + in.pairs*fileBytes/in.bytes
 	}
-	m.output = newOutput(t, m.whole, in.pairs)
-	m.fileBytes = fileBytes
+	m.output = newOutput(t, m.whole, filePairs)
+	m.fileBytes, m.mostPairs = fileBytes, in.pairs
 	if t == IDs && in.bytes > r.store.longMergeBytes() { // nearly all of which are too old for anybody to ask about
 		m.archive, m.writer.Archive = true, true
 	}

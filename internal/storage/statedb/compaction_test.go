@@ -104,3 +104,22 @@ func TestALongStreamOfSavesLeavesFewRunsAndRewritesLittle(t *testing.T) {
 		t.Errorf("%d bytes of history have been written, to keep %d", written[History], kept)
 	}
 }
+
+func TestTheFiltersOfAMergeAreNoLargerThanItsKeysNeed(t *testing.T) {
+	const keys, filterBytesPerKey = 5000, 2
+	indexBytes := func(fileBytes int64) int64 {
+		cfg := config(disk.New().Mount(nil))
+		cfg.FileBytes = fileBytes
+		s, meta := openWith(t, cfg), &Meta{Range: describe(2, "", "")}
+		r := treesOf(t, s, meta.Range)
+		for i := range keys {
+			r.Put(Carts, numberedKey(i), append(AppendTimestamp(nil, Forever), make([]byte, 50)...))
+		}
+		must(t, r.Save(meta))
+		compactAll(t, s, eager)
+		return s.IndexBytes()
+	}
+	if whole, cut := indexBytes(1<<20), indexBytes(250<<10); cut > whole+keys*filterBytesPerKey/10 {
+		t.Errorf("the index of one file takes %d bytes, and those of two take %d", whole, cut)
+	}
+}

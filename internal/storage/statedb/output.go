@@ -23,6 +23,7 @@ type output struct {
 
 	fileBytes int64   // at which a file ends and the next begins, or zero
 	files     []layer // those that have ended
+	mostPairs int64   // of all its files together, or zero if that is not known
 
 	// These begin again with each file.
 	added     int
@@ -152,7 +153,9 @@ func (o *output) spill(folder *sortedrun.Folder) (err error) {
 func (o *output) endFile() error {
 	made, err := o.finish()
 	if err == nil {
-		o.files = made
+		if o.files = made; o.mostPairs > 0 { // the last file needs only a small filter
+			o.keys = min(o.keys, max(o.mostPairs-sum(made).pairs, 1))
+		}
 		o.beginFile()
 	}
 	return err
