@@ -142,7 +142,7 @@ func (r *Range) newMerge(t Tree, n int) *merge {
 	m.output = newOutput(t, m.whole, filePairs)
 	m.fileBytes, m.mostPairs = fileBytes, in.pairs
 	if t == IDs && in.bytes > r.store.longMergeBytes() { // nearly all of which are too old for anybody to ask about
-		m.archive, m.writer.Archive = true, true
+		m.makeArchive()
 	}
 	return m
 }

@@ -57,6 +57,9 @@ func newOutput(t Tree, oldest bool, pairs int64) *output {
 	return o
 }
 
+// makeArchive must come before the first pair.
+func (o *output) makeArchive() { o.archive, o.writer.Archive = true, true }
+
 // layout returns how the tree's pages are packed.
 func (t Tree) layout() page.Layout {
 	return [trees]page.Layout{Rows: page.Rows, IDs: page.Names, Carts: page.Names, History: page.Changes}[t]

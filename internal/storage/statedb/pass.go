@@ -151,6 +151,9 @@ func (r *Range) rewrite(tree Tree, number uint64, needed int64) *Compaction {
 		m.newer, m.older = runsOf(layers[:from]), runsOf(layers[to:])
 	}
 	m.output = newOutput(tree, runLength(layers[from:]) == len(layers[from:]), sum(m.inputs).pairs)
+	if slices.ContainsFunc(m.inputs, func(l layer) bool { return l.IsArchive() }) { // or its index would grow fourfold
+		m.makeArchive()
+	}
 	return r.begin(m, claim)
 }
 
