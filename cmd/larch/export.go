@@ -11,6 +11,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/dustin/go-humanize"
 
@@ -31,6 +32,10 @@ type exportCmd struct {
 }
 
 func (c *exportCmd) Run(ctx context.Context) error {
+	// An export keeps a few megabytes and makes much garbage, so by default it would collect all the time.
+	const gcPercent, softLimitBytes = 800, 256 << 20
+	debug.SetGCPercent(gcPercent)
+	debug.SetMemoryLimit(softLimitBytes)
 	cluster, err := c.dial(ctx)
 	if err != nil {
 		return err

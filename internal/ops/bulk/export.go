@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 const (
@@ -46,7 +47,7 @@ func export(
 ) (rows int64, err error) {
 	unsent := []byte(header)
 	lastComma := 0 // the length of unsent up to the comma of its last whole row
-	for r, err := range scan {
+	for r, err := range readAhead(scan) {
 		switch {
 		case err != nil:
 			return rows, err
@@ -66,4 +67,48 @@ func export(
 	}
 	_, err = w.Write(unsent)
 	return rows, err
+}
+
+// readAhead yields what a scan does, but reads that on another goroutine. A scan asks for its next page of a range only
+// when the last has been used up, so otherwise the node and the export would take turns to wait.
+func readAhead(scan iter.Seq2[client.Row, error]) iter.Seq2[client.Row, error] {
+	const batchRows = 512
+	const batchesAhead = command.MaxPageItems/batchRows + 1 // a whole page
+	type result struct {
+		row client.Row
+		err error
+	}
+	return func(yield func(client.Row, error) bool) {
+		batches, unwanted := make(chan []result, batchesAhead), make(chan struct{})
+		defer close(unwanted)
+		send := func(batch []result) bool {
+			select {
+			case batches <- batch:
+				return true
+			case <-unwanted:
+				return false
+			}
+		}
+		go func() {
+			defer close(batches)
+			batch := make([]result, 0, batchRows)
+			for row, err := range scan {
+				if batch = append(batch, result{row, err}); len(batch) < batchRows && err == nil {
+					continue
+				}
+				if !send(batch) {
+					return
+				}
+				batch = make([]result, 0, batchRows)
+			}
+			send(batch)
+		}()
+		for batch := range batches {
+			for _, r := range batch {
+				if !yield(r.row, r.err) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -2,7 +2,9 @@ package bulk
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -370,4 +372,25 @@ func TestARowOutOfOrderMayComeAnywhereInAPiece(t *testing.T) {
 			t.Errorf("a repeat at %d was taken", place)
 		}
 	}
+}
+
+func TestAnExportReadsAPageAheadOfWhatItHasWritten(t *testing.T) {
+	pageIsRead, ended := make(chan struct{}), make(chan struct{})
+	endless := func(yield func(client.Row, error) bool) {
+		defer close(ended)
+		for i := 0; yield(client.Row{Key: fmt.Sprint("k", i), Stock: &client.Stock{}}, nil); i++ {
+			if i == command.MaxPageItems {
+				close(pageIsRead)
+			}
+		}
+	}
+	reader, writer := io.Pipe() // whose first write waits for the close
+	go func() {
+		<-pageIsRead
+		reader.Close()
+	}()
+	if _, err := Export(writer, endless); !errors.Is(err, io.ErrClosedPipe) {
+		t.Errorf("the export ended with %v", err)
+	}
+	<-ended
 }
