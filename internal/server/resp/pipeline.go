@@ -50,6 +50,9 @@ type task struct {
 	timeline
 
 	changedSession bool // so no refusal can stand for its reply
+	glances        bool // its parts are in no keyQueue yet; see glance.go
+	// trailingRefusals is how many commands came right after it, and were refused for the load.
+	trailingRefusals int
 
 	bytes      int  // that it has from the connection's account
 	claimed    bool // it has the connQuota's claims as well
@@ -67,6 +70,8 @@ type part struct {
 	slot    int   // its place in the request that carries it
 	needs   int   // the bytes of reply for which a read is waiting, or zero
 	look    lookState
+	// wasGlanced says that a glance has brought its result.
+	wasGlanced bool
 
 	status command.Status
 	reason string
@@ -114,12 +119,13 @@ type keyQueue struct {
 	inFlight     int   // how many of them, from the head, the call carries
 	retries      int   // of the call
 	parked       bool  // the head waits
+	isGlance     bool  // it has no key, and only carries firstTask's glance
 	unknownBytes int   // not zero while the call is a write whose outcome is unknown
 
 	// Those of the call's first part.
 	due       time.Time
 	login     *auth.Session
-	firstTask *task // only to be prefetched
+	firstTask *task // to be prefetched
 
 	// The call's Commands and Results lie here, unless it has several.
 	oneCommand [1]command.Command
@@ -155,10 +161,11 @@ type pipeline struct {
 	again      []*keyQueue // whose calls are to be submitted again, after a pause
 	looked     []*task     // DELs that have just looked at all their keys
 
-	parts, bytes int
-	short        int // parts that need more memory for their replies
-	unknownBytes int
-	stranded     bool // such a write's token has been revoked, so nothing can settle it
+	parts, bytes     int
+	trailingRefusals int // of all its tasks
+	short            int // parts that need more memory for their replies
+	unknownBytes     int
+	stranded         bool // such a write's token has been revoked, so nothing can settle it
 	// A leader may have to read a megabyte to find that it does not fit. So getWindow bounds the
 	// Gets without an outcome: it grows by one with each that succeeds, and halves with each that does not.
 	gets, getWindow int
@@ -177,6 +184,9 @@ func (p *pipeline) add(t *task) {
 	p.tail, t.waiting = t, len(t.parts)
 	p.parts += max(len(t.parts), 1)
 	p.bytes += t.bytes
+	if t.glances {
+		return
+	}
 	for i := range t.parts {
 		p.enqueue(&t.parts[i])
 	}
@@ -336,6 +346,10 @@ func prefetchQueues(calls []*command.Call) {
 
 // settle takes a key queue whose call has been answered.
 func (p *pipeline) settle(q *keyQueue) {
+	if q.isGlance {
+		p.settleGlance(q)
+		return
+	}
 	if q.unknownBytes > 0 {
 		p.settleUnknown(q)
 		return
@@ -487,11 +501,15 @@ func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 		t.problem = p.tooLarge("ask for fewer keys at once")
 	}
 	out = t.appendReply(out)
+	if t.claimed {
+		p.reply.Keep(len(out) - before)
+	}
+	for range t.trailingRefusals {
+		out = append(out, overloadedReply...)
+	}
+	p.trailingRefusals -= t.trailingRefusals
 	size := len(out) - before
 	kept := min(size, t.bytes)
-	if t.claimed {
-		p.reply.Keep(size)
-	}
 	p.account.Release(t.bytes - kept)
 	*held = replyMemory{held.bytes + size, held.account + kept, held.claims || t.claimed}
 	if t.wasServed() {
