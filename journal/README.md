@@ -132,6 +132,10 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [The trees stay, and a store-sized range asks them less](trees-of-a-store.md) | We expected 11 µs from giving followers the pool. It is full, and what they take, leaders lose. |
 | [At full size, 22,500 carts a second hold in a short trial](carts-at-full-size.md) | We loaded at four places that used to be four ranges. With a range for each store, one core applied them all. |
 | [Where the time goes in 40 minutes of checkout](where-the-time-goes.md) | We had taken the surveys of open carts for a small cost. In a long run they made carts expire late. |
+| [A cart's history takes 393 bytes, and two fifths of those are random names](history-is-mostly-names.md) | We expected the lines' changes to be most of the waste. The records' were. |
+| [With a range for each store, backups and rebuilds are faster, and imports are up to a fifth slower](bulk-work-in-large-ranges.md) | We tried a wider fan-in for rows that nobody looks up. Every load looks one up. |
+| [A long `STOCK.MGET` first tries all its keys at once, without flights](glancing-at-many-keys.md) | Each key had counted as a command, so we did not see that rounds were slowing the callers. |
+| [A snapshot carries a range's files as they are](snapshots-by-files.md) | We had feared that it would take two mechanisms. |
 
 ## Overload and memory
 
@@ -148,6 +152,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Chores take what callers leave of a node](chores.md) | We took an import for the cause of a stall that came from the export before it. |
 | [Bulk writes take turns at the disk](stalls.md) | We believed that starting each write-back early kept the log's syncs short. Nothing waited for it. |
 | [An overloaded node takes only what its followers can apply](admitting-carts.md) | Short turns for followers looked like a gain of a quarter, and were a loan. |
+| [An overloaded node refuses at its ports, keeps its batches large, and gives followers longer turns](refusing-at-the-door.md) | We had taken fewer calls to leave the followers time. Small batches cost as much, and freed next to nothing. |
 
 ## Clients and APIs
 

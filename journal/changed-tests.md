@@ -610,9 +610,6 @@ Independent reviews judged these. *Tried* means that the review ran it.
 | `TestStatusWarnsBeforeIDsOutgrowTheDiskAndAShorterWindowFreesAFullOne` | It waits for the warning about ids. | Stricter. |
 | `TestLarchmontIsLoadedOnceAndCheckedInEveryRun`, `TestTheRecipesWorkAsWritten`, `TestAPowerCutWhileANodeIsRefilledHealsByItself`, `TestALeaderKeepsNoEntriesThatItHasSentToCatchUp`, the tests of liveness, and the fixtures of admission and snapshots | They follow a flag, a name or a prefix. | As strict. |
 
-Nobody has judged `TestAPacerSavesNothingUp`, which went with its pacer, or `TestCallersDoNotQueueBehindARouterThatIsHeldUp`, which now also starts a release.
-Nor the set-up of the new tests of distance. It sent one command to each store, after which a client could still pay one redirect, and now sends five. The limits are unchanged.
-
 ### Storage
 
 This review also ran mixed clusters with 1b15e70e, rollbacks, and the folders and backups of each release, and found no fault.
@@ -629,13 +626,23 @@ This review also ran mixed clusters with 1b15e70e, rollbacks, and the folders an
 
 ### Sourcing, and the slow log
 
-No independent review has judged these.
+An independent review judged these, and made three strict again. Nobody has checked those three changes, which only add cases or remove an excuse.
 
-| Test | Change |
-|---|---|
-| The simulator's `cut.check` | While a record has a plan, a line that is not owed must hold exactly the larger of `Held` and `Want`, and not `Held`. A key that sourcing has left behind holds what it gave. |
-| The shoppers | Half of a cart's changes are sourced, and some rounds list carts. |
-| `TestTheRecipesWorkAsWritten` | It also puts its prefix on the keys in expected replies. |
-| `TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges` | Its keys have stores, and it also checks totals and a restart. |
-| `TestRecoverReleasesStrayLinesAndNamesBrokenCarts` | It follows a reworded sentence of `verify`, with the same number. |
-| The packages' `TestAnErrorSpeaksForEveryAttempt` | Its two stories with a frozen node have a timeout of 9 s, and not 3. At a load average of 280, one client had no time left for its second attempt. A call may still end only 3 s late. |
+| Test | What changed | Verdict |
+|---|---|---|
+| The packages' `TestAnErrorSpeaksForEveryAttempt` | Its two stories with a frozen node have a timeout of 9 s, and not 3. | **Was looser.** At 9 s a node counts as frozen after the fixed 4 s, so they no longer tried the rule of half the timeout: without that rule, both still pass in all three clients. Tried. `TestAShortTimeoutLeavesTimeForASecondNode` now tries it at 3 s, fails without the rule, and lets a starved client try again. |
+| The set-up of the tests of distance | It sent five commands to each store, and not one. | **Was looser than it needed to be.** With one, a store of one test does pay a second round trip, so the old set-up was wrong. Two are enough for all six tests, and it now sends two. Tried. |
+| `TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges` | Its keys have stores, and it also checks totals and a restart. | Stricter, but it had lost its keys without a `/`, which the totals treat apart. One is back. |
+| The shoppers | Half of a cart's changes are sourced, and some rounds list carts. | No check of a `CART.RESERVE` is looser. But a seed, and `larch chaos`, has half as many of them. Not changed. |
+| The simulator's `cut.check` | While a record has a plan, a line that is not owed must hold exactly the larger of `Held` and `Want`. | As strict. It is still an equality, and only `CART.SOURCE` makes a plan, so every record that it judged before is judged as before. |
+| `TestAPacerSavesNothingUp` | Deleted with its pacer. | As strict: `TestBytesAreLimitedAndNoneAreSavedUp` holds the budget for chores to the same, and fails if a quarter of a second is saved up. Tried. |
+| `TestCallersDoNotQueueBehindARouterThatIsHeldUp` | It also starts a release. | Stricter. The late call must still be refused, and the count is still exact. |
+| `TestTheRecipesWorkAsWritten` | It also puts its prefix on the keys in expected replies. | As strict. Replies are still compared whole, and no earlier one had a key. |
+| `TestRecoverReleasesStrayLinesAndNamesBrokenCarts` | It follows a reworded sentence of `verify`. | As strict: the number is the same. |
+
+The recorder's trials of carts keep all their callers and checks, and gain 13 callers and two readers of the feed, so a seed deals its faults in another order.
+Its new check of a listing's `ms_left` failed at first, and was narrowed to carts that have a granted version: the manual promised nothing for one that holds nothing, and now says that the first grant sets its time anew. Nobody else has checked that.
+
+**Looser, changed after it had failed, and checked by nobody else:** the recorder's `carts/no-order-fits`. A `CART.SELL` that is answered with the cart's ending may now have been refused first, so `last_tried` may count it.
+Once in 150,000 carts such a sale lost its reply in a fault, and Larch's own repeat met the commit. The manual gives a repeat the ending, and the model already allowed this of a reserve.
+A sale that was made still fails the check: `TestAPartSaleThatIsToldOfAnEndingMayHaveBeenRefusedButNotMade`.

@@ -74,4 +74,17 @@ They now cost about 1 µs. No one function has much of that: the entry has 1 KB 
 The last three columns had one caller, and the packages one run. The command line's time is mostly that of starting a process.
 
 A line that only its last key fills took, for one caller by the three APIs, 3 to 7 ms for 256 keys in the cart's range, 13 to 34 ms for ten stores, and 340 to 810 ms for 256 distant keys.
-That is 1 to 3 ms for each distant key, since each is a step.
+That was 1 to 3 ms for each distant key, since each was a step. With 60 ms between regions, ten keys took 2.2 s, and twenty outlasted the call.
+
+## Passing over empty keys
+
+The promise is only that a key which is passed over had nothing to give at some moment of the call. A read shows that as well as a write does, and takes nothing however late it comes.
+So once a line has been short, the driver reads all its later keys beside the next step, and that step's note names those that were empty.
+
+| Option | Why not |
+|---|---|
+| Read them beside the first step | A line that its first key fills would cost a read for each spare key. |
+| Read them after a shortfall, and wait for the answers | The second key, which is the likeliest, would cost one more round. A range that is down would hold up a cart that never needs it. |
+| Ask several keys at once, by what the reads have shown | It would also speed up a line that takes a little from many. But a crowd would all read the same counts, and be short together. |
+
+A record in doubt passes over nothing. We first overlooked that: a cart that is run again after a recovery would find empty the very key that it had sold, never learn of that sale, and sell from the next.

@@ -51,6 +51,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node that panicked while its standard error was blocked never ended](panic-with-blocked-log-hangs.md)
 - [After a power cut to all, one bad page keeps its range waiting](power-cut-with-bad-page-waits.md)
 - [An import whose record a recovery had lost started afresh](rerun-without-record-undoes-sales.md)
+- [A restore to a moment just before a merge can leave holds late](restore-into-skip-lengthens-holds.md)
 - [A restore changes the id window, which only `config set` should](restore-lengthens-id-window.md)
 - [Three running nodes held out for entries that nobody had](rollback-after-answering-waits.md)
 - [A volume that was rolled back beside an old copy lost a write](rollback-beside-old-copy.md)
