@@ -1,7 +1,7 @@
 # A held row gets a short form, and a table of recent keys names a key's run
 
 **Problem.** At [30,000 carts a second](carts-at-full-size.md), look-ups in saved runs, merges and saves took 65 µs of a replica's 118. We aimed at half.
-**We reached about 47 on another machine, and the benchmark fell by a quarter to a third.** What is left is below.
+**We missed that.** The benchmark fell by a fifth to a third. At full size the three now take 47 µs, on a machine where they had taken about 55 at 18,000 a second.
 
 ## What the long run showed
 
@@ -44,7 +44,7 @@ Executing did not change, and shows the noise. The temporary folder must not be 
 | The table, and the small changes | 13.5, 13.6, 12.9 | 6.1, 6.3, 6.1 | 3.6, 3.6, 3.4 | 13.1, 13.2, 12.7 | 2.60 | 1,174 |
 | Covered runs gather | 14.4, 14.2, 14.1 | 5.7, 5.4, 5.3 | 2.1, 2.1, 2.1 | 13.8, 13.9, 13.6 | 2.50 | 860 |
 
-The short row's figures are flattered, since it also put the rewriting of the oldest run off beyond those minutes. Over 40 minutes that comes about half as often.
+The short row's figures are flattered, since it also put the rewriting of the oldest run off beyond those minutes. Over 40 minutes that should come about half as often.
 
 | The same sitting: all but executing | Before | After |
 |---|--:|--:|
@@ -55,7 +55,7 @@ The short row's figures are flattered, since it also put the rewriting of the ol
 
 The last row shows no change. Its p99 of reserves was 211, 13 and 15 ms before, and 107, 137 and 12 after. The generator lagged in each bad trial, so those say little.
 
-Two clusters of six full stores and two cores a node also ran side by side, once. Look-ups fell from 28.8 to 22.2 µs, of which choosing a run fell from 6.7 to 3.6, and 19% missed the pool, for 25%.
+Two clusters of six full stores and two cores a node also ran side by side, once. Look-ups fell from 28.8 to 22.2 µs, of which choosing a run fell from over 6.7 to 5.2, and 19% missed the pool, for 25%.
 Merges took 13.7 µs in both: about 6 of that was the history's, and one minute has too few large merges for a fair sample.
 
 ## At full size
