@@ -27,7 +27,7 @@ The same rule serves a cart that should have expired, and one that must ask its 
 
 - **We thought that short waits would not add up.** An independent review listed 3,000 carts beside 50 new ones a second, with 60 ms between regions, and got `TRYAGAIN` in eight tries of eight. Each wait let
   new carts begin. A listing now awaits only the steps that had begun when it came to the range, and passes that time from page to page. Keeping it for one page alone did not help.
-  So a cart that ends during a listing may be left out while its units are still held.
+- **We then left out a cart that ended during a listing,** though its units were still held. The simulator's checker [took that for a wrong answer](bugs/listing-runs-ahead-of-keys.md), and it was.
 
 ## What it costs
 

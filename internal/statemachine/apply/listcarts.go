@@ -3,12 +3,14 @@ package apply
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
@@ -26,8 +28,9 @@ const maxCartPagePairs = 64 << 10
 // A page cannot wait for all its carts, since a busy range always has some that are unsettled. So it ends before the
 // first that must be awaited, and the page that begins at that name waits for that cart alone.
 //
-// No page awaits a step that began after the listing came to the range. Nobody had been told that step's outcome by
-// then, so the cart may be listed as it was. All the waits of a listing in one range therefore overlap.
+// A step that began after the listing came to the range had no outcome by then. So its cart is listed as it was, if
+// the record still shows that, and nearly all the waits of a listing in one range overlap. To list the step's outcome
+// would be wrong, since the cart's keys may not show it yet.
 type CartsPage struct {
 	call    *command.Call
 	records statedb.Excerpt
@@ -88,9 +91,23 @@ func (l *CartsPage) load(cart string, value []byte) (isCart bool, _ error) {
 // mustAwait reports whether the cart that was loaded last is known only after the driver's next step.
 func (l *CartsPage) mustAwait(cart string) bool {
 	r := &l.record.Record
-	hasEarlierStep := !r.Settled() && r.Step <= l.arrival.Time
+	hidesItsPast := !r.Settled() && (r.Step <= l.arrival.Time || !l.showsVersionBeforeStep(r))
 	isOverdue := !r.State.Ended() && r.Expiry() < l.overdue
-	return hasEarlierStep || isOverdue || r.Checking || needsCheck(&l.meta, cart, r)
+	return hidesItsPast || isOverdue || r.Checking || needsCheck(&l.meta, cart, r)
+}
+
+// showsVersionBeforeStep reports whether an unsettled record has the version that was in force before its step. A part
+// sale has replaced that, and an ending that may have cut a change short has yet to learn it.
+func (l *CartsPage) showsVersionBeforeStep(r *carts.Record) bool {
+	switch {
+	case r.State == command.CartCommitted:
+		return true
+	case slices.ContainsFunc(r.Items, func(it carts.Item) bool { return it.Sell != 0 }):
+		return false
+	case r.State.Ended(): // format 9 takes a change that was cut short for granted
+		return r.InForce.Number != 0 && r.InForce == r.Tried && l.meta.Format >= formats.V10
+	}
+	return true
 }
 
 // Read gives the call its Results, on any goroutine. It calls yield every so often.
@@ -127,7 +144,9 @@ func (l *CartsPage) take(p *page, name, value []byte) error {
 	case !isCart:
 	case l.mustAwait(cart):
 		p.More = true
-	case r.State.Ended(), r.Tried.Number == 0 && !r.Settled(): // it has ended, or only begun, since the listing came
+	case r.Finished(), r.Tried.Number == 0 && !r.Settled(): // the latter has only begun since the listing came
+	case r.State.Ended(): // since the listing came, and its keys may still hold its units
+		p.add(command.Item{Key: strings.Clone(cart), N: r.InForce.Number})
 	default:
 		// A change that is under way may yet be refused, so the deadline that it asks for does not count.
 		expiry := l.meta.Skipping.For(statedb.Carts, name).Back(r.Deadline)

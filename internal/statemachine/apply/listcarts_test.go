@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -70,17 +71,43 @@ func TestAPageOfCartsAwaitsNoStepThatBeganAfterItsCall(t *testing.T) {
 	n.drive("a")
 	page, err := n.owner("a").OpenCartsPage(call, n.now, &arrival)
 	must(t, err)
-	if must(t, page.Read(func() {})); describeCartsPage(call) != `a1 changes1 denied0 then "k"` {
+	if must(t, page.Read(func() {})); describeCartsPage(call) != `a1 changes1 denied0 ends1 then "k"` {
 		t.Errorf("got %s", describeCartsPage(call))
 	}
 
 	// Nor does a later page of that listing, though a new listing does.
 	call.Key = "changes"
 	call.Commands[0].KeepArrival(&call.Results[0])
-	if must(t, n.owner("a").Read(call, n.now)); describeCartsPage(call) != `changes1 denied0 then "k"` {
+	if must(t, n.owner("a").Read(call, n.now)); describeCartsPage(call) != `changes1 denied0 ends1 then "k"` {
 		t.Errorf("the next page is %s", describeCartsPage(call))
 	}
 	n.expectCartsPage("changes", "waits")
+}
+
+// Its keys may not show the step yet, so neither may the listing.
+func TestAPageOfCartsShowsNoOutcomeOfAnUnsettledStep(t *testing.T) {
+	for want, steps := range map[string][][]command.Command{
+		`b1 then "k"`: {{withLines(command.CartCommit, 1)}, {{Op: command.CartRelease}}},
+		`then "b"`: {
+			{withLines(command.CartSell, 2, "k", 1)},
+			{withLines(command.CartSell, 2, "k", 1), {Op: command.CartRelease}},
+			{withLines(command.CartReserve, 2, "k", 3), {Op: command.CartRelease}},
+		},
+	} {
+		for _, commands := range steps {
+			n := stocked(t, "k").switchedTo(formats.Latest)
+			n.expectOfCart("b", withLines(command.CartReserve, 1, "k", 2), "0")
+			call := &command.Call{Request: n.request("a", command.Command{Op: command.CartScan, N: 10})}
+			must(t, n.owner("a").Read(call, n.now))
+			call.Commands[0].KeepArrival(&call.Results[0])
+			for _, c := range commands {
+				n.send(n.request("b", c))
+			}
+			if must(t, n.owner("a").Read(call, n.now)); describeCartsPage(call) != want {
+				t.Errorf("after %+v: got %s, want %s", commands, describeCartsPage(call), want)
+			}
+		}
+	}
 }
 
 func TestAPageOfCartsWaitsForOneThatShouldHaveExpired(t *testing.T) {
