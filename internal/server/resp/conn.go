@@ -154,7 +154,10 @@ func (c *conn) admitNext() (taken bool, _ error) {
 	if len(t.parts) > 0 && p.late(t) {
 		t.giveUp(c.untried(t, tooLate))
 	}
-	if !p.owed.any() && p.enter(t) {
+	if t.glances = c.mayGlance(t); !p.owed.any() && p.enter(t) {
+		if t.glances {
+			c.submitGlance(t)
+		}
 		return true, nil
 	}
 	jammed, err := c.readOn()
@@ -225,7 +228,7 @@ func (c *conn) submit() {
 	c.cutWaitShort()
 	p.claimForWaiting()
 	p.resumeDeletes()
-	calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts, p.bytes))
+	calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts+p.trailingRefusals, p.bytes))
 	if len(p.looked) > 0 { // a last look has just been refused
 		c.Wake()
 	}
