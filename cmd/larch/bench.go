@@ -72,6 +72,7 @@ type benchCmd struct {
 	// Turn it on to size a fleet that has services for each store. See journal/the-yardstick.md.
 	BindClients bool          `group:"The larchmont profile" help:"Give each Go client, or connection of --via grpc, the traffic of its own store."`
 	Deadline    time.Duration `group:"The larchmont profile" help:"How long a caller of the Go client waits for each attempt. The default is 250ms, which the report counts by in any case."`
+	RetryFor    time.Duration `group:"The larchmont profile" help:"For how long a caller tries again, as through faults that you cause yourself. By default it makes three attempts."`
 	Note        string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
 
 	Via         string        `group:"Generator" help:"The Go client, gRPC calls by its library or as bare frames, or the Redis port in pipelines, in a stream or one by one: ${enum}." enum:"client,grpc,grpc-frames,redis,redis-streamed,redis-unpipelined" default:"client"`
@@ -87,6 +88,9 @@ type benchCmd struct {
 	Shards  int           `group:"Several machines" help:"How many machines share the load. Rates are for all of them together." default:"1"`
 	StartAt int64         `group:"Several machines" help:"When all begin their first trial, in Unix seconds." placeholder:"TIME"`
 	Gap     time.Duration `group:"Several machines" help:"The time between their trials, in which all must get ready for the next." default:"5s"`
+	// OwnStores lets a generator be in its stores' home region, and --bind-clients give a store one client in all. It is off since
+	// a cart across stores could then never reach another shard's. Turn it on for those two. See journal/flat-cost.md.
+	OwnStores bool `group:"Several machines" help:"Deal the larchmont profile's stores to the shards in turn. By default each has some products of every store."`
 	// Merge gives one report of a load from several machines: turn it on when they have ended. It is off since it
 	// runs no trial. There is no gain to measure. See journal/load-generator.md.
 	Merge   bool     `group:"Several machines" help:"Send nothing; join the shards' JSON reports into one."`
@@ -166,7 +170,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.BindClients {
-		to.(interface{ BindToStores(int) }).BindToStores(int(b.Catalogue().Stores))
+		to.(interface{ BindToStores(stores, stride int) }).BindToStores(b.Stores())
 	}
 	if !c.Reuse {
 		if err := c.load(ctx, cluster, b); err != nil {
@@ -200,7 +204,7 @@ func (c *benchCmd) config() bench.Config {
 		TimeScale: c.TimeScale, Fill: bench.Fill(c.Fill), ExtraHolds: c.ExtraHolds, StandingTTL: c.standingTTL(),
 		SingleHolds: c.SingleHolds, NoExtend: c.NoExtend,
 		CartLines: c.Lines, CartStores: c.CartStores, SaleBeside: c.SaleBeside,
-		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, Tick: c.Tick, IDWindow: c.IDWindow,
+		Shard: c.Shard, Shards: c.Shards, OwnStores: c.OwnStores, Lanes: c.Lanes, Tick: c.Tick, IDWindow: c.IDWindow,
 		LoadOnly: c.LoadOnly && c.ExtraIDs == 0,
 		Watcher:  bench.Printer{To: os.Stderr, Brief: c.Quiet, Wide: c.larchmont()}, Interval: int(c.Interval / time.Second),
 	}
@@ -346,7 +350,7 @@ func (c *benchCmd) offer(ctx context.Context, cluster *benchCluster, b *bench.Be
 		})
 	}
 	for i, rate := range c.Rate {
-		plan := bench.Plan{Rate: rate, Warmup: c.Warmup, Duration: c.Duration}
+		plan := bench.Plan{Rate: rate, Warmup: c.Warmup, Duration: c.Duration, Patience: c.RetryFor}
 		plan.Surge = bench.Surge{Rate: c.Surge, At: c.Duration / 3, For: c.Duration / 3}
 		if c.StartAt != 0 {
 			plan.Start = time.Unix(c.StartAt, 0).Add(time.Duration(i) * (c.Warmup + c.Duration + c.Gap))

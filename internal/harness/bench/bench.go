@@ -97,6 +97,8 @@ type Config struct {
 
 	// This generator is number Shard, from 0, of Shards that share the catalogue.
 	Shard, Shards int
+	// OwnStores deals Larchmont's stores to the shards in turn. Otherwise each has some products of every store.
+	OwnStores bool
 	// Lanes is the number of goroutines that make and check traffic.
 	Lanes int
 	// Tick is the least time between a lane's sendings. Zero has it grow with the rate.
@@ -272,6 +274,8 @@ func (cfg *Config) validate() error {
 		return errors.New("the time scale must be at least 1")
 	case cfg.Shard < 0 || cfg.Shard >= cfg.Shards:
 		return fmt.Errorf("the shard must be from 0 to %d", cfg.Shards-1)
+	case cfg.OwnStores && cfg.Catalogue.Stores < int64(cfg.Shards*cfg.CartStores):
+		return errors.New("shards with their own stores need the larchmont profile, and enough stores for a cart on each")
 	case cfg.Lanes < 1:
 		return errors.New("there must be at least one lane")
 	case cfg.Catalogue.Keys < fewest || cfg.Catalogue.Keys > most:
@@ -307,6 +311,12 @@ func (cfg *Config) validateCarts() error {
 
 // Catalogue returns the keys that b works on.
 func (b *Bench) Catalogue() Catalogue { return b.cfg.Catalogue }
+
+// Stores returns how many of Larchmont's stores b has traffic for, and how far apart their numbers are.
+func (b *Bench) Stores() (count, stride int) {
+	stores, _, _ := b.cfg.division()
+	return int(stores.slots), int(stores.stride)
+}
 
 // Describe adds to the report of a Larchmont benchmark.
 func (b *Bench) Describe(s Setting) { b.report.Shop.Setting = s }

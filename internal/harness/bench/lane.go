@@ -160,13 +160,14 @@ func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
 	l.aging = newCalendar[holdRef](holdGrain, clock(), l.records)
 	l.retries = newCalendar[*op](time.Millisecond, clock(), nil)
 
-	number, lanes, whole := cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards, newPartition(cfg.Catalogue.Keys, 0, 1)
+	stores, shard, sharers := cfg.division()
+	number, lanes, whole := shard+i*sharers, cfg.Lanes*sharers, newPartition(cfg.Catalogue.Keys, 0, 1)
 	if cfg.Profile == Larchmont {
 		if cfg.LoadOnly { // there may be more loaders than shelves
 			number, lanes = 0, 1
 		}
 		l.own, l.ledger = whole, newLedger(larchmontSeed, l.records)
-		l.shoppers = newLarchmontShoppers(l, newAisle(cfg.Catalogue, number, lanes))
+		l.shoppers = newLarchmontShoppers(l, newAisle(cfg.Catalogue, stores, number, lanes))
 		return l
 	}
 	l.own = newPartition(cfg.Catalogue.Keys, number, lanes)

@@ -88,30 +88,45 @@ func mix(n uint64) uint64 {
 	return n ^ n>>32
 }
 
-// aisle is a lane's products: every n-th shelf, the same in all stores. Its slots are the catalogue's own key numbers.
+// aisle is a lane's products: every n-th shelf, the same in all of its stores.
+// Its slots are the catalogue's own key numbers.
 type aisle struct {
 	products   int64 // in the catalogue
+	stores     partition
 	shelves    partition
 	share      float64 // of the traffic of all lanes on all machines
 	zipf       zipf
 	step, skip int64     // rank r is the aisle's product r*step+skip, modulo their number
-	storeSums  []float64 // running sums of the stores' sizes
+	storeSums  []float64 // running sums of its stores' sizes
 	sale       sale
 }
 
 // newAisle depends on nothing random, so that a later run with as many lanes finds the same products popular.
-func newAisle(c Catalogue, lane, lanes int) aisle {
-	a := aisle{products: c.products(), shelves: newPartition(c.products()/shelfProducts, lane, lanes)}
+func newAisle(c Catalogue, stores partition, lane, lanes int) aisle {
+	a := aisle{products: c.products(), stores: stores, shelves: newPartition(c.products()/shelfProducts, lane, lanes)}
 	ranks := partition{first: int64(lane), stride: int64(lanes), slots: a.shelves.slots * shelfProducts}
 	a.zipf, a.step, a.skip = newZipf(ranks, productExponent), goldenStep(ranks.slots), int64(mix(uint64(lane+1))%uint64(ranks.slots))
 	a.share = a.zipf.weight / newZipf(newPartition(a.products, 0, 1), productExponent).weight
-	sum := 0.0
-	for _, size := range c.StoreSizes() {
-		sum += size
-		a.storeSums = append(a.storeSums, sum)
+	sizes, own, all := c.StoreSizes(), 0.0, 0.0
+	for _, size := range sizes {
+		all += size
 	}
+	for i := range stores.slots {
+		own += sizes[stores.key(i)]
+		a.storeSums = append(a.storeSums, own)
+	}
+	a.share *= own / all
 	a.sale = newSale(a.storeSums)
+	a.sale.store = stores.key(a.sale.store)
 	return a
+}
+
+// division says how the shards share the shop: this one has those stores, and in them is the i-th of so many.
+func (cfg *Config) division() (stores partition, i, sharers int) {
+	if cfg.OwnStores {
+		return newPartition(cfg.Catalogue.Stores, cfg.Shard, cfg.Shards), 0, 1
+	}
+	return newPartition(cfg.Catalogue.Stores, 0, 1), cfg.Shard, cfg.Shards
 }
 
 // ownerOf returns which of so many lanes has a key.
@@ -130,7 +145,7 @@ func (a *aisle) store(rng *rand.Rand) int64 {
 // ordinaryStore picks one by its size. Under Config.SaleBeside, all the shoppers of the store on sale are the sale's.
 func (a *aisle) ordinaryStore(rng *rand.Rand) int64 {
 	for {
-		store := int64(sort.SearchFloat64s(a.storeSums, rng.Float64()*a.storeSums[len(a.storeSums)-1]))
+		store := a.stores.key(int64(sort.SearchFloat64s(a.storeSums, rng.Float64()*a.storeSums[len(a.storeSums)-1])))
 		if a.sale.share == 0 || store != a.sale.store {
 			return store
 		}

@@ -290,6 +290,44 @@ func TestLarchmontShardsMerge(t *testing.T) {
 	}
 }
 
+func TestShardsWithTheirOwnStoresShareTheTrafficAndCarryTheirLedgers(t *testing.T) {
+	f, share := newFake(t), 0.0
+	for shard := range 2 {
+		loadedShop(t, f, Config{Shard: shard, Shards: 2})
+	}
+	for shard := range 2 {
+		ledger, own := filepath.Join(t.TempDir(), "ledger"), Config{Shard: shard, Shards: 2, OwnStores: true}
+		for range 2 {
+			b := newShop(t, ownStoresOnly{f, t, shard}, own)
+			must(t, b.OpenLedger(ledger))
+			report := trade(t, b, shortPlan)
+			must(t, report.Ledger.Err())
+			must(t, b.CloseLedger())
+			share += report.Trials[0].Share / 2
+		}
+		if newShop(t, f, Config{Shard: shard, Shards: 2}).OpenLedger(ledger) == nil {
+			t.Error("a shard with other keys took the ledger")
+		}
+	}
+	near(t, "the shards' shares", share, 1, 0.001)
+}
+
+// ownStoresOnly fails the test if one of two shards sends to a store of the other.
+type ownStoresOnly struct {
+	*fake
+	test  *testing.T
+	shard int
+}
+
+func (t ownStoresOnly) Submit(calls []*command.Call) {
+	for _, c := range calls {
+		if StoreOf(c)%2 != t.shard {
+			t.test.Errorf("shard %d sent to %s", t.shard, c.Key)
+		}
+	}
+	t.fake.Submit(calls)
+}
+
 // choosy turns away every attempt at half of the keys.
 type choosy struct{ *fake }
 
@@ -399,7 +437,7 @@ func TestPopularityIsProductTimesStore(t *testing.T) {
 	c, rng := Catalogue{Keys: 5 * 640_000, Stores: 5}, rand.New(rand.NewPCG(1, 2))
 	byStore, byProduct := make([]float64, c.Stores), make([]float64, c.products())
 	for lane := range lanes {
-		a := newAisle(c, lane, lanes)
+		a := newAisle(c, newPartition(c.Stores, 0, 1), lane, lanes)
 		for range int(a.share * draws) {
 			key := a.popular(rng, a.store(rng))
 			if c.ownerOf(key, lanes) != lane || c.ownerOf(a.shelf(rng, 4)+shelfProducts-1, lanes) != lane {

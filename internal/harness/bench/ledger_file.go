@@ -31,9 +31,12 @@ func parseRecord(b []byte) (key int64, n note) {
 }
 
 func (b *Bench) ledgerHeading() string {
-	c := b.cfg.Catalogue
-	return fmt.Sprintf("ledger of %s with %d keys in %d stores, shard %d of %d\n",
-		c.Name, c.Keys, c.Stores, b.cfg.Shard, b.cfg.Shards)
+	c, division := b.cfg.Catalogue, ""
+	if b.cfg.OwnStores {
+		division = " with its own stores"
+	}
+	return fmt.Sprintf("ledger of %s with %d keys in %d stores, shard %d of %d%s\n",
+		c.Name, c.Keys, c.Stores, b.cfg.Shard, b.cfg.Shards, division)
 }
 
 // OpenLedger takes up what earlier runs of this shard knew of Larchmont's counts. Every run since the
@@ -64,6 +67,7 @@ func (b *Bench) readLedger(file *os.File) error {
 		return fmt.Errorf("it is the %.100q, not the %q", heading, b.ledgerHeading())
 	}
 	record := make([]byte, recordBytes)
+	_, _, sharers := b.cfg.division()
 	for size := int64(len(heading)); ; size += recordBytes {
 		if _, err := io.ReadFull(in, record); err == io.EOF || err == io.ErrUnexpectedEOF {
 			return file.Truncate(size) // the write that a torn record announced was never sent
@@ -74,7 +78,7 @@ func (b *Bench) readLedger(file *os.File) error {
 		if key < 0 || key >= b.cfg.Catalogue.Keys || n.lo < 0 {
 			return fmt.Errorf("the record at byte %d is damaged", size)
 		}
-		g := &b.lanes[b.cfg.Catalogue.ownerOf(key, len(b.lanes)*b.cfg.Shards)/b.cfg.Shards].ledger
+		g := &b.lanes[b.cfg.Catalogue.ownerOf(key, len(b.lanes)*sharers)/sharers].ledger
 		g.replace(key, g.rows.get(key), g.rowOf(n))
 	}
 }

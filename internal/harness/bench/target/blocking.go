@@ -26,8 +26,9 @@ const maxIdleCallers, maxDismissals = 1 << 12, 4
 type blocking struct {
 	connections int
 	deadline    time.Duration
-	// stores is how many the shop has, if each connection serves its own stores. It is zero if any serves any.
-	stores int
+	// stores is how many the generator has, if each connection serves its own stores. It is zero if any serves any.
+	// Their numbers are storeStride apart.
+	stores, storeStride int
 	// call must finish the job's call.
 	call func(ctx context.Context, connection int, j job)
 
@@ -53,11 +54,12 @@ func (b *blocking) Part(i, parts int) bench.Target {
 }
 
 // BindToStores has each connection carry the traffic of one store of so many, or of a few if connections are fewer.
-// It must be called before the first trial.
-func (b *blocking) BindToStores(stores int) { b.stores = stores }
+// The stores' numbers are stride apart, and the first is below that. It must be called before the first trial.
+func (b *blocking) BindToStores(stores, stride int) { b.stores, b.storeStride = stores, stride }
 
 // connectionFor draws one of those that serve a store: the connections are dealt to the stores in turn.
 func (b *blocking) connectionFor(store int) int {
+	store /= b.storeStride
 	if b.connections <= b.stores {
 		return store % b.connections
 	}

@@ -11,14 +11,14 @@ import (
 )
 
 func TestBoundConnectionsAreAllUsedAndEachServesItsOwnStores(t *testing.T) {
-	const stores = 23
+	const stores, stride = 23, 4
 	for _, connections := range []int{4, stores, 48} {
-		b, served := &blocking{connections: connections, stores: stores}, make([]map[int]bool, connections)
+		b, served := &blocking{connections: connections, stores: stores, storeStride: stride}, make([]map[int]bool, connections)
 		for i := range served {
 			served[i] = map[int]bool{}
 		}
 		for i := range 200 * stores {
-			served[b.connectionFor(i%stores)][i%stores] = true
+			served[b.connectionFor(i%stores*stride+1)][i%stores] = true
 		}
 		for connection, own := range served {
 			if len(own) == 0 || len(own) > (stores+connections-1)/connections {
