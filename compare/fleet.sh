@@ -8,7 +8,7 @@
 #   signal NAME                on servers: send it a signal, such as KILL, STOP or CONT
 #   init                       on one machine: found the cluster
 #   arrange [FLAGS...]         on one machine: give each store a range and a rule, with these further flags of larch rule set
-#   load                       on generators
+#   load                       on generators; a third as many as the traffic needs will do
 #   open                       on one machine, once all have loaded: turn the history on, and wait for the replicas
 #   loosen N                   on one machine: take the rule from every Nth store
 #   shop NAME TIME FLAGS...    on generators: offer traffic from a Unix time, with these flags of larch bench
@@ -52,9 +52,14 @@ LARCH_ADDR=$(seeds 0)
 export LARCH_ADDR
 
 admin() { LARCH_CERTS=$SECRETS/admin "$BIN/larch" "$@"; }
-application() { LARCH_CERTS=$SECRETS/client LARCH_TOKEN=$(<"$DIR/token") "$@"; }
 prefix() { printf '%s/store/%04d/\n' "$CATALOGUE" "$1"; }
 catalogue=(--profile larchmont --catalogue "$CATALOGUE" --stores "$STORES" --keys $((STORES * PRODUCTS)))
+
+# application runs a command with this machine's token.
+application() {
+	[[ -s $DIR/token ]] || admin token create "$HOST" --role admin >"$DIR/token" # the report needs the nodes' status
+	LARCH_CERTS=$SECRETS/client LARCH_TOKEN=$(<"$DIR/token") "$@"
+}
 
 start() {
 	local machine where
@@ -81,7 +86,6 @@ arrange() {
 load() {
 	local each=$(((nodes + ${#generators[@]} - 1) / ${#generators[@]})) first i loaders=()
 	first=$(($(place "${generators[@]}") * each))
-	[[ -s $DIR/token ]] || admin token create "$HOST" --role admin >"$DIR/token" # the report needs the nodes' status
 	rm -f "$DIR/$CATALOGUE.ledger"
 	for ((i = first; i < first + each; i++)); do
 		admin bench "${catalogue[@]}" --load-only --ranges 1 --lanes 1 --addr "$(seeds $i)" \
