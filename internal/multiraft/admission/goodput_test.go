@@ -65,7 +65,7 @@ func (n *busyNode) read() (admitted int64, refused int) {
 	if n.counted <= 0 {
 		n.counted, n.countedAt = int(n.unread), n.Now()
 	}
-	call, calls := callOf(command.StockGet, ""), min(int(n.unread), roundCalls)
+	call, calls := arrivalOf(command.StockGet), min(int(n.unread), roundCalls)
 	call.BacklogMillis = uint16((n.Now() - n.countedAt).Milliseconds())
 	n.unread, n.counted, n.rounds = n.unread-float64(calls), n.counted-calls, n.rounds+1
 
@@ -95,7 +95,7 @@ func TestAnOverloadedNodeKeepsItsInputShortAndGoesOnServing(t *testing.T) {
 }
 
 func TestOnlyTheConnectionWithABacklogIsRefused(t *testing.T) {
-	n, prompt := newNode(), callOf(command.StockGet, "")
+	n, prompt := newNode(), arrivalOf(command.StockGet)
 	n.main.wait = 3 * target
 	n.offer(prompt, leastCalls-1)
 	for range 1000 { // so that the floor rises
@@ -106,7 +106,7 @@ func TestOnlyTheConnectionWithABacklogIsRefused(t *testing.T) {
 		quota.Close()
 		n.Run(time.Millisecond)
 	}
-	late, lateRelease := callOf(command.StockGet, ""), callOf(command.Release, "")
+	late, lateRelease := arrivalOf(command.StockGet), arrivalOf(command.Release)
 	late.BacklogMillis = uint16(leastPatience.Milliseconds()) + 1
 	lateRelease.BacklogMillis = late.BacklogMillis
 	quota := n.Open(Serving, 2*leastCalls)
@@ -136,14 +136,26 @@ func TestANodeCatchesUpAfterAPauseWithoutRefusing(t *testing.T) {
 // The node of TestANodeThatKeepsUpRefusesNothingThoughItsTasksWait only seems to keep up, if its followers do not.
 func TestANodeWhoseFollowersAreBehindLeavesThemTime(t *testing.T) {
 	n := newBusyNode()
-	n.otherWork, n.isBehind = 7*time.Millisecond, true
+	n.otherWork, n.lag = 7*time.Millisecond, floorEndsAt[Serving]
 	if o := n.run(0.45, 5*time.Second); o.servedShare > 0.3 {
 		t.Errorf("while they are behind: %+v", o)
 	}
-	n.otherWork, n.isBehind = 0, false
+	n.otherWork, n.lag = 0, 0
 	n.run(0.45, time.Second)
 	if o := n.run(0.45, time.Second); o.refused > 0 {
 		t.Errorf("a second after they have caught up: %+v", o)
+	}
+}
+
+// The lag of an overloaded node's followers hovers around the point at which they begin to compete.
+func TestFollowersThatHaveJustBegunToCompeteLeaveTheBatchesLarge(t *testing.T) {
+	served := func(lag float64) float64 {
+		n := newBusyNode()
+		n.otherWork, n.lag = 2*time.Millisecond, lag
+		return n.run(1.2, 10*time.Second).servedShare
+	}
+	if competing, farBehind := served(1.1), served(floorEndsAt[Serving]); competing < 1.25*farBehind {
+		t.Errorf("it serves %.2f of its capacity, and %.2f when they are far behind", competing, farBehind)
 	}
 }
 
@@ -152,7 +164,7 @@ func TestALimitOutlastsTheThrottlesOfItsRouters(t *testing.T) {
 	n := newBusyNode()
 	n.run(1.5, 3*time.Second)
 	n.run(0.6, 500*time.Millisecond)
-	late := callOf(command.StockGet, "")
+	late := arrivalOf(command.StockGet)
 	late.BacklogMillis = 100
 	if quota := n.Open(Serving, 2*leastCalls); quota.Take(late) {
 		t.Error("the node has forgotten its overload")
