@@ -14,6 +14,7 @@ import random
 import shutil
 import subprocess
 import time
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -21,7 +22,7 @@ NODES = 3
 BLOCK_ROWS = 100_000
 
 
-def write_catalogue(path, stores, products, seed):
+def write_catalogue(path: Path, stores: int, products: int, seed: int) -> None:
     """Writes a sorted file whose keys depend only on its size, and whose counts depend on the seed."""
     keys, counts = random.Random(0), random.Random(seed)
     block = "".join(
@@ -35,23 +36,24 @@ def write_catalogue(path, stores, products, seed):
                 out.write(block.replace(b"SSSS/gtin/BBBB", b"%04d/gtin/%04d" % (store, first)))
 
 
-def folder_bytes(path):
+def folder_bytes(path: Path) -> int:
     return sum(f.stat().st_size for f in path.rglob("*") if f.is_file())
 
 
 class Cluster:
-    def __init__(self, args, folder):
-        self.args, self.folder, self.nodes = args, folder, {}
+    def __init__(self, args: argparse.Namespace, folder: Path) -> None:
+        self.args, self.folder = args, folder
+        self.nodes: dict[int, subprocess.Popen[bytes]] = {}
         self.cores = sorted(os.sched_getaffinity(0))
         self.addrs = ",".join(self.addr(n, 0) for n in range(NODES))
 
-    def addr(self, node, port):
+    def addr(self, node: int, port: int) -> str:
         return f"127.0.0.1:{self.args.base_port + 3 * node + port}"
 
-    def pinned(self, cores):
+    def pinned(self, cores: Sequence[int]) -> list[str]:
         return ["taskset", "-c", ",".join(map(str, cores or self.cores)), self.args.larch]
 
-    def start(self, node):
+    def start(self, node: int) -> None:
         each = self.args.cores
         command = [
             *self.pinned(self.cores[each * node : each * (node + 1)]),
@@ -62,35 +64,36 @@ class Cluster:
         with open(self.folder / f"node{node}.log", "ab") as log:
             self.nodes[node] = subprocess.Popen(command, stdout=log, stderr=log)
 
-    def kill(self, node):
+    def kill(self, node: int) -> None:
         process = self.nodes.pop(node)
         process.kill()
         process.wait()
 
-    def run(self, *words, check=True):
+    def run(self, *words: str | Path, check: bool = True) -> subprocess.CompletedProcess[str]:
         command = [*self.pinned(self.cores[NODES * self.args.cores :]), *map(str, words), "--addr", self.addrs]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         if check and done.returncode:
             raise SystemExit(f"larch {words[0]}: {done.stdout[-500:]}{done.stderr[-1000:]}")
         return done
 
-    def await_health(self):
+    def await_health(self) -> None:
         self.run("status", "--wait", "10m")
 
-    def cpu_seconds(self):
+    def cpu_seconds(self) -> float:
         fields = [Path(f"/proc/{p.pid}/stat").read_text().split() for p in self.nodes.values()]
         return sum(int(f[13]) + int(f[14]) for f in fields) / os.sysconf("SC_CLK_TCK")
 
-    def settle(self):
+    def settle(self) -> None:
         """Waits for the merges that follow bulk work, so that they do not count against the next step."""
         self.await_health()
         while True:
             before = self.cpu_seconds()
             time.sleep(0.5)
             if self.cpu_seconds() - before < 0.25:
-                return os.sync()
+                os.sync()
+                return
 
-    def rebuild(self, node):
+    def rebuild(self, node: int) -> None:
         """Starts a node with an empty disk, and waits until all its replicas are back."""
         self.start(node)
         while not (self.folder / f"node{node}" / "state").exists():
@@ -99,7 +102,7 @@ class Cluster:
 
 
 @contextmanager
-def new_cluster(args, folder):
+def new_cluster(args: argparse.Namespace, folder: Path) -> Iterator[Cluster]:
     folder.mkdir()
     cluster = Cluster(args, folder)
     try:
@@ -114,23 +117,23 @@ def new_cluster(args, folder):
         shutil.rmtree(folder)
 
 
-def measure(args, work):
+def measure(args: argparse.Namespace, work: Path) -> dict[str, float]:
     first, second = args.files / "first.csv", args.files / "second.csv"
     exported, backup = work / "exported.csv", work / "backup"
     for seed, path in enumerate([first] if args.short else [first, second]):
         if not path.exists():
             write_catalogue(path, args.stores, args.products, seed)
-    results = {}
+    results: dict[str, float] = {}
 
     @contextmanager
-    def timed(step, cluster):
+    def timed(step: str, cluster: Cluster) -> Iterator[None]:
         cluster.settle()
         began, cpu = time.monotonic(), cluster.cpu_seconds()
         yield
         results[step] = round(time.monotonic() - began, 1)
         print(f"{step}: {results[step]} s; the nodes took {cluster.cpu_seconds() - cpu:.0f} CPU-seconds", flush=True)
 
-    def rebuild(step, cluster):
+    def rebuild(step: str, cluster: Cluster) -> None:
         cluster.settle()
         folder = cluster.folder / f"node{NODES - 1}"
         cluster.kill(NODES - 1)
@@ -164,7 +167,7 @@ def measure(args, work):
     return results
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("larch", help="the binary")
     parser.add_argument("--dir", type=Path, default=Path("out/bulk"), help="for the nodes; it must not exist")
