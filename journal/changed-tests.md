@@ -646,3 +646,17 @@ Its new check of a listing's `ms_left` failed at first, and was narrowed to cart
 **Looser, changed after it had failed, and checked by nobody else:** the recorder's `carts/no-order-fits`. A `CART.SELL` that is answered with the cart's ending may now have been refused first, so `last_tried` may count it.
 Once in 150,000 carts such a sale lost its reply in a fault, and Larch's own repeat met the commit. The manual gives a repeat the ending, and the model already allowed this of a reserve.
 A sale that was made still fails the check: `TestAPartSaleThatIsToldOfAnEndingMayHaveBeenRefusedButNotMade`.
+
+### Overload, listings and packed history
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestConnectionsThatAlwaysWaitCannotHaveNearlyEverythingRefused` | **Looser.** It offers ten times the calls, and wants 6 to 10% admitted in place of 25 to 45%. | The cap on refusals went from 2 to 12 for each admitted call. It still fails without the cap. |
+| `TestNewCommandsAreRefusedFirstAndTheDriversWritesNever` | `STOCK.ADD` is its lowest rank. | Reserves are now favoured, which `TestReservesAreFavouredButCannotShutOutReads` tests. |
+| `TestANodeWhoseFollowersAreBehindLeavesThemTime` | It sets the lag at which the floor ends, where it set a flag. | The floor now falls gradually. Its limits are unchanged. |
+| `TestAPageOfCartsAwaitsNoStepThatBeganAfterItsCall` | A cart that ends during the listing is now expected in it. | [Leaving it out](bugs/listing-runs-ahead-of-keys.md) was the bug. |
+| Scenarios `upgrade-forward-and-back` and `upgrade-new-node-takes-the-clusters-format` | The refusal of a wrong build has other words. | The simulator's node now refuses it where a real one does, before it asks for a lent mark. |
+| `TestRecoverALostMajority`, and the transport's test of refused handshakes | They expect "move its data away" and "a new data folder". | The advice no longer says to empty a folder. |
+| `TestARunEndsWhenItsNodesAreThawed` | It was expected to fail, and is now an ordinary test. | The bug is mended. |
+| `TestAChangeOfACartsLineIsSmallAndGoesToOneFile`, `TestAShopsCartIsPackedIntoUnder72Bytes` | Stricter: 31 bytes in place of 36, and 72 in place of 80. | Format 11 packs them tighter. |
+| `TestTheIndexesBorrowOnlyWhatTheJournalLeavesThem` | Stricter: the tables of recent keys count against the same bound. | They share that memory. |

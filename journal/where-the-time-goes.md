@@ -56,7 +56,7 @@ Unless a row says otherwise, it is of the last 15 minutes.
 The other 3 ms, by subtraction, go on waiting for [rounds](rounds.md) and for the client's next packet. That is what keeps sockets at 10 µs.
 
 **Why the last were last.** Of the 429 entries that took over 20 ms, 279 had waited longest for replication, 102 for their queue, and 48 for applying. They fell in 15 of the 900 seconds.
-The worst was a sync of 150 ms on all three nodes at once. In the warm-up, 59 of 61 such syncs came exactly 600 s after some other program had written a file, when this kernel writes those back.
+The worst was a sync of 150 ms on all three nodes at once. Of the whole run's 93 such syncs, 71 came [while the kernel wrote back other programs' files](stalls.md).
 No node was slower than another, and no leadership moved.
 
 **So the nodes are busy, and must be given less to do.** A cart costs 2.3 times the limit. The tail is not what bounds the rate.

@@ -657,6 +657,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [The last release dropped a message that had a new read in it](later-read-is-malformed-to-the-last-release.md)
 - [A recovery from a former member could forget a sale that no split had listed](former-member-forgets-embedded-sale.md)
 - [In a long run, carts expired late every 30 s](surveys-outlast-their-lead.md)
+- [`CART.LIST` left out a cart whose units were still held](listing-runs-ahead-of-keys.md)
 - [A recovered node was advised to start on an empty folder, though it had the only copy of some writes](advice-destroys-only-copy.md)
 - [With regions, `larch status` blamed the wrong side, and some refusals came late or misled](regions-mislead.md)
 - [A restore that was cancelled from elsewhere waited five minutes](cancelled-restore-waits.md)
