@@ -109,6 +109,7 @@ func (t *Trial) runShop(ownsBoundaries bool) {
 		}
 	}
 	os.WriteFile(t.dir+"/carts.txt", history, 0o644)
+	s.keepListings()
 	count := func(text string) int { return strings.Count(string(history), text) }
 	say("%s: %d attempts, of which %d were answered TRYAGAIN, and %d left in doubt",
 		t.name, count("\n"), count("-> TRYAGAIN"), count("-> UNKNOWN")+count("-> BROKEN"))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -107,6 +108,14 @@ func (s *Shop) listsNothing() {
 		return l != nil && l.Reply == "OK"
 	}))
 	s.judge("P74", "listing/open-for-ever", l.carts == nil, "%v: %v", l, l.carts)
+}
+
+func (s *Shop) keepListings() {
+	var text []byte
+	for _, l := range s.Listings {
+		text = fmt.Appendln(text, l, l.carts)
+	}
+	os.WriteFile(s.dir+"/listings.txt", text, 0o644)
 }
 
 // checkListings judges the form of each listing. For each cart it returns what the listings said of it, as commands
