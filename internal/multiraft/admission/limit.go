@@ -4,8 +4,6 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
-
-	"github.com/larchkv/larch/internal/base/command"
 )
 
 const (
@@ -24,8 +22,13 @@ const (
 	// burstCalls may be under way on a node that has been idle, however long they wait at first.
 	burstCalls = 1024
 
-	// priorityFactor widens the bounds for a call of high priority. New calls alone never fill that much.
-	priorityFactor = 4
+	// endingFactor widens the bounds for an ending. New calls alone never fill that much.
+	endingFactor = 4
+	// routedFactor widens them for a call that has been routed, so that the excess is refused before that is paid for.
+	routedFactor = 2
+	// A refused reserve may lose a sale, and a refused read only a line of a page. So for each callsPerFavour that are
+	// admitted, one more reserve may have an ending's bounds. If all reserves had, they would leave no time for any read.
+	callsPerFavour, mostCredit = 32, 32 * callsPerFavour
 
 	// A limit changes by a factor of e in no less than responseTime. While it is in force it grows slowGrowth times
 	// more slowly, since the short queues are then its own doing, and the excess is still waiting to come.
@@ -39,29 +42,33 @@ const (
 	linger = 100 * time.Millisecond
 )
 
+// floorEndsAt is the followers' lag at which nothing is left of a stage's leastWork; see Controller.WatchRanges.
+// A call that is routed stands in the queues of two nodes, so Routing gives way sooner.
+var floorEndsAt = [stages]float64{Routing: 1.5, Serving: 3}
+
 // bounds are the queues behind which a call is refused.
 type bounds struct {
 	calls         int64 // under way
-	backlogMillis int64 // see command.Call.BacklogMillis
+	backlogMillis int64 // see Arrival
 }
 
 var unbounded = bounds{math.MaxInt32, math.MaxInt32}
 
-func (b bounds) allow(call *command.Call, callsAhead int64) bool {
-	return callsAhead < leastCalls || callsAhead < b.calls && int64(call.BacklogMillis) <= b.backlogMillis
+func (b bounds) allow(backlogMillis uint16, callsAhead int64) bool {
+	return callsAhead < leastCalls || callsAhead < b.calls && int64(backlogMillis) <= b.backlogMillis
 }
 
-func (b bounds) widened() bounds {
-	return bounds{b.calls * priorityFactor, b.backlogMillis * priorityFactor}
+func (b bounds) widened(factor int64) bounds {
+	return bounds{b.calls * factor, b.backlogMillis * factor}
 }
 
 // reading is what one sample has shown of the waits that a stage's calls meet.
 type reading struct {
-	turnWait        time.Duration // of a client's connection
-	processorWait   time.Duration
-	diskWait        time.Duration // in the pools whose tasks may wait for the disk
-	refusesEnough   bool          // see mostRefusals
-	followersBehind bool          // see Controller.WatchRanges
+	turnWait      time.Duration // of a client's connection
+	processorWait time.Duration
+	diskWait      time.Duration // in the pools whose tasks may wait for the disk
+	refusesEnough bool          // see mostRefusals
+	followersLag  float64       // see Controller.WatchRanges
 }
 
 func (r reading) delay() time.Duration { return r.turnWait + r.processorWait + r.diskWait }
@@ -85,16 +92,18 @@ func (s *standingWait) follow(wait, elapsed time.Duration) time.Duration {
 // tens of milliseconds of work, and a call is refused only when others can use its processor. See
 // journal/refusing-without-idling.md.
 //
-// Followers that are far behind can always use it. Most of a write's cost is theirs, and comes after its answer, so
-// they fall ever further behind unless the node takes less. The bounds then have no such floor. See
-// journal/admitting-carts.md.
+// Followers that are behind can always use it. Most of a write's cost is theirs, and comes after its answer. So the
+// floor falls as their lag grows. It does so gradually, since small batches are dear, and leave them no more time.
+// See journal/refusing-at-the-door.md.
 type limit struct {
 	calls, backlogMillis atomic.Int64 // the bounds in force
 	refusingUntil        atomic.Int64
+	credit               atomic.Int64 // admitted calls that have yet to pay for a favour; see callsPerFavour
 	// These are since the last sample.
 	underWay, admitted atomic.Int64
 
 	// These are under Controller.mu.
+	floorEndsAt        float64
 	share              float64 // of the bounds with which it begins
 	open, rate         float64 // usually: calls under way, and calls a second
 	turnWait, diskWait standingWait
@@ -135,11 +144,9 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 // boundsFor takes the waits that are standing.
 func (l *limit) boundsFor(standing reading) bounds {
 	ceiling := max(burstCalls, l.open+l.rate*hiccup.Seconds())
+	work := time.Duration(float64(leastWork) * max(0, 1-standing.followersLag/l.floorEndsAt))
 	// A queue for the disk is work in hand, however few calls are in it.
-	floor := max(leastCalls, l.rate*(leastWork-standing.diskWait).Seconds())
-	if standing.followersBehind {
-		floor = leastCalls
-	}
+	floor := max(leastCalls, l.rate*(work-standing.diskWait).Seconds())
 	calls, patience := int64(max(floor, l.share*ceiling)), time.Duration(l.share*float64(mostPatience))
 	switch {
 	case standing.refusesEnough:
