@@ -658,6 +658,8 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A recovery from a former member could forget a sale that no split had listed](former-member-forgets-embedded-sale.md)
 - [In a long run, carts expired late every 30 s](surveys-outlast-their-lead.md)
 - [`CART.LIST` left out a cart whose units were still held](listing-runs-ahead-of-keys.md)
+- [A listed cart could show the time of a change that was then refused](listing-overstates-time-left.md)
+- [A follower could lose or spoil events, and some mistakes in sourcing were accepted](shops-commands-mislead.md)
 - [A recovered node was advised to start on an empty folder, though it had the only copy of some writes](advice-destroys-only-copy.md)
 - [With regions, `larch status` blamed the wrong side, and some refusals came late or misled](regions-mislead.md)
 - [A restore that was cancelled from elsewhere waited five minutes](cancelled-restore-waits.md)
