@@ -78,3 +78,26 @@ and 198 of 1.3 million commands were given up. Other processes were taking its c
 - Real machines, twelve real processes, and three nodes that become six under load. The queue model has no admission, so refusals as a sign of pressure were tested only in the two models.
 - Moving replicas off a small node. It follows as many ranges as a large one.
 - Reading a cgroup's quota. Feedback finds it.
+
+## Capacity was a ratchet
+
+On real virtual machines, whose hosts took 0.1 to 1.5 of four cores in spells of about 30 s, three of six equal nodes sank to 250, 819 and 250 millicores within six minutes. Two nodes then led 78 of 91 ranges,
+and one refused 7,450 commands a second while nothing was being stolen any more. Each spell cost up to five steps, and began the hold of five minutes again. All our models had had weak machines that stayed weak.
+
+| Option | Verdict |
+|---|---|
+| A shorter hold | Not built. Spells at random count as relapses, which double it again. |
+| Rise whenever a neighbour is pressed | Not built. Beside one hot key, a weak node would rise and fall for ever. |
+| Take the stolen time off the capacity | Not built. Other processes and quotas do the same harm, and are not counted as stolen. |
+| **Rise while the processors are clearly less occupied than they were under pressure** | **Chosen.** It is evidence that the cause has gone. A node that is weak, or short of something else, shows none, and keeps its hold. |
+
+In the model, four of six nodes lose most of their processors in turn. Half a minute after the last spell they led 17 to 100 where 50 is even, and now lead 35 to 65.
+Twelve unequal nodes come to rest as before: 20 elections in the first minute, and none in the second.
+
+A fourth machine led only 4 to 7 ranges at its full capacity. We put that down to its budget, of which each return from a withdrawal takes a third, but did not confirm it there.
+In the simulator, a node whose neighbours had spent their budgets stayed at 1.8 times its limit. A transfer from a pressed node now costs nothing.
+
+## An import is no sign of anything
+
+The first load of 90 stores on six machines caused 92 copies of stores that were being loaded, and lowered capacities nine times. On 24 machines, stopping all moves took the load from 320,000 to 440,000 rows a second a node.
+So a range is not moved for balance while it takes loads, and pressure is disregarded while an import has the whole node. **Wrong guess:** that any node without callers could disregard it. A test at 66 commands a second a node showed otherwise.

@@ -11,7 +11,7 @@ A follower had only 10 s more than its leader for a checksum.
 | Option | Why not, or why |
 |---|---|
 | Larger chunks | A voter's already grew to 2 MiB. Each is tens of milliseconds of one processor, and the link still idles while the receiver works. |
-| Send the files as they are, as a backup does | It is the cheapest by far, and a second snapshot could leave out the files that the first had. But a node of format 10 needs the stream of pairs, so there would be two mechanisms. Files also carry garbage and other ranges' keys onto disks that may be short of room. Not built. It is the next step if rebuilds must be faster. |
+| Send the files as they are, as a backup does | It is the cheapest by far, and a second snapshot could leave out the files that the first had. But a node of format 10 needs the stream of pairs, so there would be two mechanisms. Files also carry garbage and other ranges' keys onto disks that may be short of room. Not built then, but [later](snapshots-by-files.md). |
 | **A window of the same chunks** | A receiver of format 10 answers each chunk with the number of the next, so it takes a window as it is. No message changed. |
 
 The window doubles in each round trip until chunks take 50 ms longer than the link's best, and then shrinks. A fixed window of 16 MiB would put more than a second of queue
