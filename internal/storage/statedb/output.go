@@ -23,6 +23,7 @@ type output struct {
 
 	fileBytes int64   // at which a file ends and the next begins, or zero
 	files     []layer // those that have ended
+	mostPairs int64   // of all its files together, or zero if that is not known
 
 	// These begin again with each file.
 	added     int
@@ -55,6 +56,9 @@ func newOutput(t Tree, oldest bool, pairs int64) *output {
 	o.beginFile()
 	return o
 }
+
+// makeArchive must come before the first pair.
+func (o *output) makeArchive() { o.archive, o.writer.Archive = true, true }
 
 // layout returns how the tree's pages are packed.
 func (t Tree) layout() page.Layout {
@@ -152,7 +156,9 @@ func (o *output) spill(folder *sortedrun.Folder) (err error) {
 func (o *output) endFile() error {
 	made, err := o.finish()
 	if err == nil {
-		o.files = made
+		if o.files = made; o.mostPairs > 0 { // the last file needs only a small filter
+			o.keys = min(o.keys, max(o.mostPairs-sum(made).pairs, 1))
+		}
 		o.beginFile()
 	}
 	return err
