@@ -94,7 +94,10 @@ and one refused 7,450 commands a second while nothing was being stolen any more.
 In the model, four of six nodes lose most of their processors in turn. Half a minute after the last spell they led 17 to 100 where 50 is even, and now lead 35 to 65.
 Twelve unequal nodes come to rest as before: 20 elections in the first minute, and none in the second.
 
-A fourth machine led only 4 to 7 ranges at its full capacity. We put that down to its budget, of which each return from a withdrawal takes a third, but did not confirm it there.
+On 23 machines, in one run, the busiest node then led 1.4 to 1.6 times the mean, against 2.1 to 2.5. **But no fewer commands were given up**: 1.9%, against 1.2 to 2.2%. Nodes refused while their hosts stole time,
+though every node had idle cores. Nor did that fleet come to rest: with 2,880 idle ranges besides, it made 250 to 430 transfers in 18 s. We did not trace either.
+
+In the first run, a fourth machine led only 4 to 7 ranges at its full capacity. We put that down to its budget, of which each return from a withdrawal takes a third, but did not confirm it there.
 In the simulator, a node whose neighbours had spent their budgets stayed at 1.8 times its limit. A transfer from a pressed node now costs nothing.
 
 ## An import is no sign of anything

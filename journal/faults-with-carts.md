@@ -59,10 +59,25 @@ We did not time the two apart on real nodes. In the simulator the wait alone tak
 We blamed the 200 ms between two fetches of the topology. But skipping that gap after a fruitful fetch gave 244, 326 and 232 ms against 236, 326 and 293, and
 [fetching at once for each new node](patches/look-up-new-nodes-at-once.patch) gave 317, 228 and 221. Neither was kept. Our next guess is the 100 ms between the router's probes of a node that it avoids.
 
+## In turn with 1b15e70e
+
+The manual's small shop ran as three clusters side by side, and the two releases took turns three times. The last release ran by `--node-binary`, at 1,500 carts a second.
+
+```sh
+shop="bin/larch bench --local --cores 2 --memory 1GiB --profile larchmont --stores 12 --id-window 24h --time-scale 10 --fill none --warmup 5s"
+$shop --keys 36000000 --rate 6750 --duration 27s --fault-for 10s --cold --fault power-cut,roll
+$shop --keys 36000000 --rate 6750 --duration 15s --fault-for 7s --fault kill,freeze,cut-off
+$shop --keys 12000000 --rate 6750 --duration 25s --fault-for 18s --fault half-cpu
+$shop --keys 12000000 --rate 4050 --duration 20s --fault-for 8s --nodes 6 --cores 1 --fault zone-cut
+```
+
+At this size the last release gave nothing up either. So the table shows that faults cost about the same at 4.5 times the rate, and not that they have become cheaper.
+The second command has only two runs of the new build: in the third, two clusters chose the same port. Its nodes were behind the proxies that a cut needs. Trials were shorter than the goal's minute.
+
 ## At full size
 
 One run of each on a Xeon VM whose other cores were busy, with 900 million rows that 40 minutes of checkout had aged, and 4.2 million open carts. That machine had run 18,000 carts a second, so 13,500 was probably more than 60% of its limit.
-The manual has those figures. Nothing was refused or given up. The roll's second reboot was the hardest: the first node was ready but still warming, so one node led 22 of 25 ranges for some seconds, at a p99 of 20 to 27 ms.
+It ran with `--cold`, a fill and no time scale. The manual has those figures. Nothing was refused or given up. The roll's second reboot was the hardest: the first node was ready but still warming, so one node led 22 of 25 ranges for some seconds, at a p99 of 20 to 27 ms.
 
 The routine checksums of that cluster differed, on all three replicas. An earlier build of the unreleased format had written its folders, and the bytes of that format had since changed.
 A small folder of that build differed at once in the same way. A fresh cluster after the same faults did not, nor did a folder of the last release.
@@ -89,5 +104,5 @@ bin/larch bench --local --profile larchmont --keys 12000000 --id-window 24h --ti
   --rate 13500 --warmup 4s --duration 17s --fault-size 1000000 --fault import,export,scan,verify,backup
 ```
 
-The manual has the results. Against the median, the usual second's p99 was 1.0 to 1.7 times the calm one, so the goal of 1.5 was missed in 6 runs of 15. No export, scan or `verify` ended within its 17 s, and we did not run any to its end.
+The manual has the results. Against the median, the usual second's p99 was 1.0 to 1.7 times the calm one, so the goal of 1.5 was missed in 7 runs of 15. No export, scan or `verify` ended within its 17 s, and we did not run any to its end.
 At the peak a node is already near the 60% up to which chores may fill it, so they get little more than their floor. A higher figure would end them sooner, and raise that p99.

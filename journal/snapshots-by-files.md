@@ -56,7 +56,9 @@ The runs shared one cluster, whose ids and history grew from each to the next. W
 
 ## What stands in the way now
 
-Bytes do. A node that has callers receives 128 MiB a second for a repair, and a fresh copy of 900 million rows is 7.3 GiB. An hour's history and a day's ids are several times that.
+On 23 real machines under traffic, a node with 11 GB took 203 s to rebuild, of which its last 11 of 38 replicas took 94. We did not trace that tail.
+
+By arithmetic, bytes are the limit. A node that has callers receives 128 MiB a second for a repair, and a fresh copy of 900 million rows is 7.3 GiB. An hour's history and a day's ids are several times that.
 A copy that left out the history until the range was safe again would be the next gain.
 
 **Not built: a snapshot in place of a long replay.** A node at 60% of the held rate applies its backlog about twice as fast as it gathered. The log's 2 GiB last for minutes,

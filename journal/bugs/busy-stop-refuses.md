@@ -1,4 +1,4 @@
-# An overloaded node did ever less, and a busy stop still refuses
+# An overloaded node did ever less, and a busy stop refused
 
 **How it showed.** Under overload, answers fell below the rate that the cluster had held. A planned stop at the peak [had commands refused](../faults-at-peak.md) for seconds.
 
@@ -17,9 +17,9 @@ Three one-core nodes had a million rows in 200 ranges. The builds took turns, fo
 
 **Cost.** The queue is longer, so more attempts time out in an overload.
 
-**Still open.** A busy stop refuses fewer commands, and not none. Where two nodes cannot do the work of three, no fix exists but to refuse the stop. At 170,000 they can: the first reboot of a run mostly cost little.
+**What remained.** A busy stop refused fewer commands, and not none. Where two nodes cannot do the work of three, no fix exists but to refuse the stop. At 170,000 they can: the first reboot of a run mostly cost little.
 The later ones come while the node before has only just returned, and we did not trace them.
 
-**Later.** A stopping node now [chooses its heirs by their loads, and has them warm its ranges](../capacities.md#a-stopping-node-chooses-its-heirs-by-load). That has not been timed on real nodes near their limit.
+**Later.** A stopping node now [chooses its heirs by their loads, and has them warm its ranges](../capacities.md#a-stopping-node-chooses-its-heirs-by-load). [At 60% of the held rate](../faults-with-carts.md), fourteen planned reboots and five boots after a power cut then had no attempt refused, three of those at full size. Above that we did not measure.
 
 **Tests.** Those in `goodput_test.go` and `reentry_test.go`. `TestAPlannedStopOfABusyNodeRefusesNothing` passes at three fifths of the nodes' limit. At four fifths it showed only the lack of capacity.
