@@ -641,11 +641,22 @@ An independent review judged these, and made three strict again. Nobody has chec
 | `TestRecoverReleasesStrayLinesAndNamesBrokenCarts` | It follows a reworded sentence of `verify`. | As strict: the number is the same. |
 
 The recorder's trials of carts keep all their callers and checks, and gain 13 callers and two readers of the feed, so a seed deals its faults in another order.
-Its new check of a listing's `ms_left` failed at first, and was narrowed to carts that have a granted version: the manual promised nothing for one that holds nothing, and now says that the first grant sets its time anew. Nobody else has checked that.
+Its new check of a listing's `ms_left` failed at first, and was narrowed to carts that have a granted version: the manual promised nothing for one that holds nothing, and now says that the first grant sets its time anew.
 
-**Looser, changed after it had failed, and checked by nobody else:** the recorder's `carts/no-order-fits`. A `CART.SELL` that is answered with the cart's ending may now have been refused first, so `last_tried` may count it.
+**Looser, and changed after it had failed:** the recorder's `carts/no-order-fits`. A `CART.SELL` that is answered with the cart's ending may now have been refused first, so `last_tried` may count it.
 Once in 150,000 carts such a sale lost its reply in a fault, and Larch's own repeat met the commit. The manual gives a repeat the ending, and the model already allowed this of a reserve.
 A sale that was made still fails the check: `TestAPartSaleThatIsToldOfAnEndingMayHaveBeenRefusedButNotMade`.
+
+### The audit of survival, and the split's listing
+
+An independent review judged these.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The simulator's audit of survival | It passes a change of members that only removes those whom an operator has excused. In seed 27 a whole region was excused. | **Looser**, and sound by reading. |
+| The tests in `parting_test.go` and `source_test.go` | They follow a split that lists every sale of the id window, and sourcing that passes over empty keys. | As strict. Both caught the bugs that were put in. |
+| The two checks of the recorder above | | **Looser**, and sound by reading. |
+| The two tests of admission below | | **Looser**, because the product has changed. The first still fails without its cap. |
 
 ### Overload, listings and packed history
 

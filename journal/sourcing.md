@@ -88,3 +88,11 @@ So once a line has been short, the driver reads all its later keys beside the ne
 | Ask several keys at once, by what the reads have shown | It would also speed up a line that takes a little from many. But a crowd would all read the same counts, and be short together. |
 
 A record in doubt passes over nothing. We first overlooked that: a cart that is run again after a recovery would find empty the very key that it had sold, never learn of that sale, and sell from the next.
+
+An independent review timed a line that only its last key fills, in six calls each on crowded cores. The slowest cell is one call.
+
+| Keys | In one room, ms: before | After | With 60 ms between regions: before | After |
+|--:|--:|--:|--:|--:|
+| 10 | 4 to 22 | 2 to 5 | 1,990 | 625 to 833 |
+| 20 | 8 to 21 | 2 to 5 | 4,000 | 616 to 633 |
+| 256 | 102 to 197 | 3 to 6 | 49,500 | 623 to 829 |

@@ -29,7 +29,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
-- [An overloaded node did ever less, and a busy stop still refuses](busy-stop-refuses.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Carts that fall due in a crowd expire late](crowd-of-carts-expires-late.md)
@@ -660,6 +659,9 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [`CART.LIST` left out a cart whose units were still held](listing-runs-ahead-of-keys.md)
 - [A listed cart could show the time of a change that was then refused](listing-overstates-time-left.md)
 - [A follower could lose or spoil events, and some mistakes in sourcing were accepted](shops-commands-mislead.md)
+- [In an overload, a pipelined commit overtook its refused reserve](commit-overtakes-refused-reserve.md)
+- [A replica that was far behind with applying kept a leadership](elected-far-behind.md)
+- [An overloaded node did ever less, and a busy stop refused](busy-stop-refuses.md)
 - [A recovered node was advised to start on an empty folder, though it had the only copy of some writes](advice-destroys-only-copy.md)
 - [With regions, `larch status` blamed the wrong side, and some refusals came late or misled](regions-mislead.md)
 - [A restore that was cancelled from elsewhere waited five minutes](cancelled-restore-waits.md)

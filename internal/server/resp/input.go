@@ -20,7 +20,8 @@ type input struct {
 	bytes   int      // that it has from the account
 	claimed bool     // it has the connQuota's request claim instead
 
-	arrival arrival // of its last bytes
+	arrival      arrival // of its last bytes
+	refusedCarts refusedCarts
 }
 
 // arrival says when some input reached this machine, by each of the clocks that a command is judged by.
@@ -71,7 +72,7 @@ func (c *conn) parse() (*task, error) {
 		case len(c.args) > 0:
 			name, args := c.args[0], c.args[1:]
 			v := findVerb(name)
-			if c.admits(v) {
+			if c.admits(v, args) {
 				return c.execute(c.endCommand(), v, name, args), nil
 			}
 			if t := c.refuseForLoad(); t != nil {
@@ -96,6 +97,9 @@ func (c *conn) fill() error {
 	}
 	n, err := c.Stream.Read(c.parser.space())
 	if n == 0 {
+		if !c.parser.midCommand() {
+			c.refusedCarts = nil
+		}
 		return err
 	}
 	c.parser.filled(n)

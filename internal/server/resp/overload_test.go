@@ -58,3 +58,33 @@ func TestAConnectionThatServesShoppersIsRefusedHoweverDeepItsPipeline(t *testing
 		c.expect(want)
 	}
 }
+
+// A commit that overtakes its reserve stays refused, so its cart could not be sold even once the reserve got through.
+func TestACommitThatWasSentBehindItsRefusedReserveIsRefusedToo(t *testing.T) {
+	t.Parallel()
+	const carts = 40
+	f := new(fake)
+	s := serve(t, f, Config{})
+	overload.Impose(s.clients)
+	c := s.dial(t)
+	c.sendAll(slices.Concat(numbered("CART.RESERVE c%d 1 1000 k 1", carts), numbered("CART.COMMIT c%d 1", carts)))
+	reserves := make([]string, carts)
+	for i := range reserves {
+		reserves[i] = c.reply()
+	}
+	refused := -1
+	for i, reserve := range reserves {
+		if commit := c.reply(); commit != reserve {
+			t.Errorf("cart %d got %q for its reserve, and %q for its commit", i, reserve, commit)
+		} else if commit != "OK" {
+			refused = i
+		}
+	}
+	if refused < 0 {
+		t.Fatal("no cart was refused")
+	}
+
+	// The client now knows of the refusal, and may well mean to sell an earlier version.
+	c.send(numbered("CART.COMMIT c%d 1", carts)[refused])
+	c.expect("OK")
+}

@@ -23,6 +23,8 @@ type verb struct {
 	counts bool // it changes a count without an id, and so needs Config.PlainCounters
 	rank   command.Rank
 	values bool // its reply has values, which may be large
+	// changesCart says that its first argument names a cart, which it changes.
+	changesCart bool
 	// Any other has local, which returns the reply. Its errors begin with their code. It keeps no argument.
 	local func(c *conn, args []string) ([]byte, error)
 	open  bool // it needs no authentication
@@ -98,7 +100,8 @@ func init() {
 		"CART.COMMIT": command.CartCommit, "CART.SELL": command.CartSell, "CART.RELEASE": command.CartRelease,
 		"CART.GET": command.CartGet, "GET": command.Get, "MGET": command.Get,
 	} {
-		verbs[name].rank, verbs[name].values = op.Rank(), op.GetsValue()
+		v := verbs[name]
+		v.rank, v.values, v.changesCart = op.Rank(), op.GetsValue(), op.Cart() && op.Writes()
 	}
 	verbList = listVerbs()
 }
