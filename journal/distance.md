@@ -133,4 +133,4 @@ the seed that answered first. That was not timed apart.
 
 `larch dev --regions` delays bytes in the proxies that `larch chaos` already had. A proxy must know who is dialling, which TLS hid. Source addresses would need aliases of loopback, and searching `/proc` is slow.
 So a dialler now names itself in the greeting that precedes TLS. The listener still believes only the one inside. The proxy takes the node's usual port, so a cluster can be given regions without moving.
-The bench's callers reach other regions through proxies of their own, by `client.WithAddressMap`. A relay shows neither losses nor slow start, so **nothing here has been tried over real distance**.
+The bench's callers reach other regions through proxies of their own, by `client.WithAddressMap`. A relay shows neither losses nor slow start, so [a later run](regions-on-real-links.md) used real links.
