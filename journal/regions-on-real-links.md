@@ -36,7 +36,7 @@ None of them gave up. The generators, when their hosts stalled them, left 175,00
 
 No answer was wrong during any trial, `larch verify` passed, and two of the long run's three audits found nothing. **The third reported 8,142 wrong answers, and the mistake was ours.**
 It was still reading when we started the next trial on the same machine and keys, whose carts it then saw for 50 s. The report does not say when each was found, so we cannot show that none came before.
-That region's counts after its long absence are thus checked only by the 100 s of traffic that followed, and by verify. A generator now locks its ledger, and a second one is refused.
+That region's counts after its long absence are thus checked only by the 90 s of traffic that followed, and by verify. A generator now locks its ledger, and a second one is refused.
 
 The audit was slow because a generator keeps only 2,048 commands in flight once answers take over 30 ms. That is 40,000 reads a second at 50 ms, and is not mended.
 

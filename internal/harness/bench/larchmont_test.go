@@ -222,11 +222,12 @@ func TestTheLedgerFileCarriesCountsOn(t *testing.T) {
 	must(t, trade(t, first, shortPlan).Ledger.Err())
 	must(t, first.CloseLedger())
 
-	killed := resume(3) // it neither releases its holds nor closes the file
+	killed := resume(3) // it neither releases its holds nor writes the file anew
 	killed.cfg.ExtraHolds, killed.cfg.StandingTTL = 500, time.Second
 	_, err := killed.Run(t.Context(), Plan{Rate: 4000, Duration: 200 * time.Millisecond})
 	must(t, err)
 	must(t, killed.Report().Ledger.Err())
+	must(t, killed.ledgerFile.Close()) // as the kernel would
 
 	next := resume(4)
 	must(t, trade(t, next, shortPlan).Ledger.Err())
@@ -247,6 +248,7 @@ func TestTheLedgerFileCarriesCountsOn(t *testing.T) {
 	if g := last.Report().Ledger; g.Wrong != 1 {
 		t.Errorf("ledger: %+v", g)
 	}
+	must(t, last.CloseLedger())
 	if err := newShop(t, f, Config{Shards: 2}).OpenLedger(path); err == nil {
 		t.Error("another shard's ledger was taken")
 	}
@@ -310,6 +312,18 @@ func TestShardsWithTheirOwnStoresShareTheTrafficAndCarryTheirLedgers(t *testing.
 		}
 	}
 	near(t, "the shards' shares", share, 1, 0.001)
+}
+
+func TestALedgerServesOneRunAtATime(t *testing.T) {
+	f, path := newFake(t), filepath.Join(t.TempDir(), "ledger")
+	first, second := newShop(t, f, Config{}), newShop(t, f, Config{})
+	must(t, first.OpenLedger(path))
+	if second.OpenLedger(path) == nil {
+		t.Fatal("two runs have the same ledger open")
+	}
+	must(t, first.CloseLedger())
+	must(t, second.OpenLedger(path))
+	must(t, second.CloseLedger())
 }
 
 // ownStoresOnly fails the test if one of two shards sends to a store of the other.

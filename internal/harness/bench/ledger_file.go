@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+
+	"golang.org/x/sys/unix"
 	"time"
 )
 
@@ -46,6 +48,10 @@ func (b *Bench) OpenLedger(path string) error {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
+	}
+	// Two generators on the same keys would each take the other's writes for wrong answers.
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return errors.Join(fmt.Errorf("%s is in use by another run, which must end first: %w", path, err), file.Close())
 	}
 	if err := b.readLedger(file); err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
