@@ -46,7 +46,7 @@ func newFleet(t *testing.T, nodes, zones int, tune func(*cluster.Config)) *fleet
 		tune(&cfg)
 	}
 	w := world.New(1, nil)
-	// The trace shows each move. It is off since it is long: set this when a test fails.
+	// The trace shows each move. It is off since it is long: set this when a test fails. Nothing was measured, and the journal has no entry on it.
 	if os.Getenv("LARCH_TRACE") != "" {
 		w = world.New(1, t.Output())
 	}
