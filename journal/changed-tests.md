@@ -671,3 +671,5 @@ An independent review judged these.
 | `TestARunEndsWhenItsNodesAreThawed` | It was expected to fail, and is now an ordinary test. | The bug is mended. |
 | `TestAChangeOfACartsLineIsSmallAndGoesToOneFile`, `TestAShopsCartIsPackedIntoUnder72Bytes` | Stricter: 31 bytes in place of 36, and 72 in place of 80. | Format 11 packs them tighter. |
 | `TestTheIndexesBorrowOnlyWhatTheJournalLeavesThem` | Stricter: the tables of recent keys count against the same bound. | They share that memory. |
+| `TestTheLedgerFileCarriesCountsOn` | Its killed run closes its descriptor, as the kernel would. No assertion changed. | Ledgers are now locked. |
+| `TestBoundConnectionsAreAllUsedAndEachServesItsOwnStores` | Its stores' numbers are four apart. No assertion changed. | A generator can own every fourth store. |

@@ -39,5 +39,11 @@ Seed 780 of `8eb729e7` is the simulator's mistake. A node had lent its mark, all
 A real node refuses a wrong build before it asks, and now the simulator's does too: see the scenario `upgrade-old-build-awaits-no-keeper` and `TestAWrongBuildIsRefusedBeforeItAsksForTheMark`.
 The one wait stays, since a node that hears nobody cannot tell moved keepers from a network that is not up yet.
 
+**Two of 3,600 seeds of `d003e2e7`** did not follow the rules in time. Neither reported a loss or a wrong answer.
+
+- In 93002021, pieces of a group rightly waited out the quarter of an hour after a recovery, but `larch status` blamed a replica that had long been back. A piece that its neighbour keeps asking for
+  tries nothing of its own, and so kept its last obstacle. It now forgets that: see `TestAPieceThatItsNeighbourKeepsAskingForForgetsWhatOnceStoppedIt`.
+- In 93002611, the only node of a range's first home was draining, could give its replicas to nobody, and went on leading. The judge expects the second home then. We think that the judge is wrong, and have not yet changed it.
+
 A run that did not settle used to skip the check of its history, which could have hidden a loss. It is now checked, with the requests that were under way as of unknown outcome.
 The test is `TestTheHistoryOfARunThatDoesNotSettleIsJudged`.

@@ -290,6 +290,7 @@ func (g *merger) answer(from keyspace.NodeID, m message) {
 		reply.effort = uint64(w.effort.smooth * effortScale)
 		if reply.yes {
 			w.summonedUntil = g.now() + mergeSilence // so that it does not begin a pair of its own before the summons
+			w.obstacle = nil                         // and what stopped its last one no longer says why it waits
 		}
 	}
 	g.send(from, reply)

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
-	"time"
 )
 
 // A ledger file carries what one run knows of Larchmont's counts to the next, so that its answers can be
