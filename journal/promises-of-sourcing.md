@@ -36,9 +36,12 @@ Each met four seconds of the callers of `carts-on-three`, and one kill of all no
 | `carts-together` | 19 | 1,361,281 | P74 broken 3 times, by [a real bug](bugs/listing-overstates-time-left.md). One false alarm, below. |
 | `carts-in-regions`, before the fix | 21 | 1,553,366 | P74 broken 13 times. The two that were printed are that bug, and the others were not read. All else kept. |
 | `carts-together`, with the fix | 19 | 1,214,995 | All kept |
+| `carts-in-regions`, at d003e2e7 | 21 | 4,204,448 | All kept |
+| `carts-on-three`, likewise | 19 | 1,173,936 | All kept |
+| `carts-on-five`, likewise | 19 | 1,622,587 | All kept |
 
-`carts-in-regions` has not been run with the fix, nor `carts-on-three` and `carts-on-five` under faults with the new callers. The regions have no delay between them.
-Judging takes two to six minutes after the faults, in one goroutine.
+The last three shared ten cores. The regions have no delay between them.
+Judging takes two to ten minutes after the faults, in one goroutine.
 
 ## Wrong guesses
 
