@@ -136,6 +136,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Beside carts at 60% of the held rate, only growth turned shoppers away](faults-with-carts.md) | A learner was given its range before it had applied its log. Catching up is what is slow now. |
 | [A cart costs the same on 24 servers as on six, but more commands are given up](flat-cost.md) | We expected the busiest node's cores to give out. Nodes refused while their hosts took time away. |
 | [Regions hold on real links, and miss their goals for the tail](regions-on-real-links.md) | We expected 1% of lost packets to starve the links. Under BBR they carried the rate. |
+| [A sale holds 18,750 carts a second; many clients and a shop without a rule miss their goals](other-traffic.md) | Profile-guided optimisation showed no gain. |
 | [A held row gets a short form, and a table of recent keys names a key's run](recent-keys.md) | We aimed to halve the cost of storage, and took off a fifth to a third, mostly by the short form. |
 | [A cart's history takes 393 bytes, and two fifths of those are random names](history-is-mostly-names.md) | We expected the lines' changes to be most of the waste. The records' were. |
 | [With a range for each store, backups and rebuilds are faster, and imports are up to a fifth slower](bulk-work-in-large-ranges.md) | We tried a wider fan-in for rows that nobody looks up. Every load looks one up. |

@@ -11,11 +11,11 @@ A bare round trip took 0.03 ms, and a bare sync 0.07 to 0.5. That is three nodes
 shop="larch bench --local --dir shop --ledger shop.ledger --profile larchmont --keys 900000000"
 $shop --load-only
 $shop --reuse --rate RATE --warmup 25m --duration 15m --timeline timeline.csv --json
-larch config set history 10m --addr NODE   # as that begins
+larch config set history 10m --addr NODE   # as that begins; 5m in the second run
 ```
 
-Two things differ from the shop's definition. **The history was 10 minutes, and not 60**, since the disk had 80 GB. The nodes then also had to trim it.
-And **the machine was not quiet** in the first run: its other ten cores were compiling and testing.
+Two things differ from the shop's definition. **The history was 10 or 5 minutes, and not 60**, since the disk had 80 GB. The nodes then also had to trim it.
+And **the machine was not quiet** in the first run: its other ten cores were compiling and testing. In the second they ran tests, with their data in memory, through the warm-up and the next three minutes.
 
 Every 30 s we read `/proc/stat` for each node's cores, `/proc/diskstats`, and each node's `/metrics` and `/debug/slow`. All nodes were profiled for 15 s at minutes 4, 14, 23, 32 and 38.
 
@@ -68,3 +68,53 @@ Its profile is flat: no function has over 4% of it.
 | Change | Gain | Kept |
 |---|---|---|
 | A quicker test for a hold in a cart's name, a short path for numbers of one byte, and [fewer copies of a key's visit](patches/fewer-copies-of-a-visit.patch) | 3% of executing together, which is under 1% of a node, in one pair of runs of `BenchmarkApply/carts` | The first two |
+
+## The second run: d003e2e7, at 25,000 carts a second
+
+**It held.** None of 929 million answers was wrong, no command was refused or sent twice, and no cart expired late. The ledger was in memory. [The manual](../docs/performance.md#forty-minutes) has a plot.
+This build has [cheaper surveys](bugs/surveys-outlast-their-lead.md), [shorter rows and tables of recent keys](recent-keys.md), and [a tighter history](history-is-mostly-names.md). Those pages have each change's own gain.
+The two runs did not alternate, and a higher rate and quieter neighbours also make a cart cheaper.
+
+| | Measured | The limit, counted as above |
+|---|---|---|
+| **The whole job** | 60.0 million carts in 2,400 s, for 17,800 core-seconds | 10,800 core-seconds |
+| **CPU for a cart and replica** | 103 µs, from 94 in the first five minutes | 60 |
+| **A read: the typical one; the slowest 1%** | 5.3; 8.6 ms | 0.06 ms |
+| **A reserve** | 5.8; 13.9 ms | 0.15 to 0.6 ms |
+| **A commit** | 6.2; 14.1 ms | The same |
+| **The 900 seconds, by their p99 of writes: half; 90%; the worst** | 10.1; 15.0; 32.6 ms. Twenty-two were above 20. | |
+| **A node's cores: computing** | 52 to 53% | |
+| **In the kernel: sockets, files and interrupts** | 12 to 14% | |
+| **Idle, with a write or a sync under way** | 8%. The disk took 218 MB and 2,800 flushes a second, and was busy for 52% of the time. | |
+| **Idle, waiting for callers or the next round** | 24 to 26% | |
+| **Taken by the VM's host** | 1.0% | |
+| **The least and the most busy node** | 2.57 and 2.60 cores | |
+
+| CPU µs, from the last three profiles | First run | Second | Limit |
+|---|--:|--:|--:|
+| Look-ups, for reads too | 31 | 24 | 15 |
+| Executing | 23 | 21 | 13 |
+| Merges | 22 | 14 | 7 |
+| Saves | 11 | 9 | 5 |
+| Sockets | 12 | 8 | |
+| Surveys; routine checksums | 5; 6 | 3; 1 | |
+| The log | 4 | 3 | |
+| Calls, Raft and scheduling | 22 | 16 | 20, with the three rows above |
+| **All** | **136** | **99** | **60** |
+
+Here each sample of both runs is put under the first of those jobs that is on its stack, so a look-up within an execution counts as a look-up.
+
+**Why the last were last.** Of the 503 entries that took over 20 ms, 322 had waited longest for replication, 125 for their queue, and 56 for applying. The slowest took 36 ms.
+Only four syncs took over 20 ms, so this time the tail is not the disk's. We suspect brief shortages of a node's four cores, and did not trace them. No node was slower than another, and no leadership moved.
+
+## What stands in the way
+
+A cart now costs 1.7 times the limit. No one thing makes up the rest.
+
+| | The measurement that shows it |
+|---|---|
+| The p99 reaches 20 ms while a fifth of the cores are idle | On 20 million rows, trials [miss at 3.2 to 3.4 busy cores](other-traffic.md) of four. At 103 µs that is about 31,000 carts a second. |
+| Look-ups read pages from files | 18% miss the buffer pool, since 900 million rows do not fit 4 GiB. |
+| Executing has no hot spot | No function has over 4% of it, and [profile-guided optimisation](other-traffic.md#profile-guided-optimisation-showed-no-gain) showed no gain. |
+| Every replica does nearly all of a write's work | The node that led 7 ranges was as busy as those that led 9. That is by design, since trusting the leader lost data. |
+| On shared VMs, the tail is the slowest machine's | [Nodes refuse while their hosts take time away](flat-cost.md#what-stands-in-the-way), and others have room. |
