@@ -3,7 +3,7 @@
 **Problem.** [The shop's own traffic](carts-at-full-size.md) had a limit and a profile. A sale, long baskets, carts across stores, the other ways in,
 Redis and PostgreSQL had goals, but no trial that went on until it missed.
 
-**Every figure is one trial of 8 to 12 s on 20 million rows, of build 445a444d.** Small, young stores flatter, and one bad second fails such a trial.
+**Every figure is one trial of 8 to 12 s on 20 million rows, of build 1f864e58.** Small, young stores flatter, and one bad second fails such a trial.
 No answer was wrong, of 313 million that Larch and PostgreSQL gave.
 
 | Traffic | Goal | Held | First missed | Verdict |

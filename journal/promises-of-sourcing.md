@@ -36,7 +36,7 @@ Each met four seconds of the callers of `carts-on-three`, and one kill of all no
 | `carts-together` | 19 | 1,361,281 | P74 broken 3 times, by [a real bug](bugs/listing-overstates-time-left.md). One false alarm, below. |
 | `carts-in-regions`, before the fix | 21 | 1,553,366 | P74 broken 13 times. The two that were printed are that bug, and the others were not read. All else kept. |
 | `carts-together`, with the fix | 19 | 1,214,995 | All kept |
-| `carts-in-regions`, at d003e2e7 | 21 | 4,204,448 | All kept |
+| `carts-in-regions`, at 8b157b5b | 21 | 4,204,448 | All kept |
 | `carts-on-three`, likewise | 19 | 1,173,936 | All kept |
 | `carts-on-five`, likewise | 19 | 1,622,587 | All kept |
 

@@ -17,7 +17,7 @@ Nine servers and three generators are in three sites, with round trips of 25, 45
 
 ## The answer
 
-**Regions work on real links, and miss their goals for the tail.** [The manual](../docs/regions.md#what-distance-costs) has the figures. The build was 643e0475, and the run took 29 core-hours.
+**Regions work on real links, and miss their goals for the tail.** [The manual](../docs/regions.md#what-distance-costs) has the figures. The build was 0aead88c, and the run took 29 core-hours.
 Each server had four cores and 24 million rows, and each of 72 stores had one client, in its home. The kernels used BBR. The hosts took up to 1.8 cores from a server, and 4 of six from a generator.
 
 | Goal | We expected | We found | |

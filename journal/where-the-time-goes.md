@@ -69,7 +69,7 @@ Its profile is flat: no function has over 4% of it.
 |---|---|---|
 | A quicker test for a hold in a cart's name, a short path for numbers of one byte, and [fewer copies of a key's visit](patches/fewer-copies-of-a-visit.patch) | 3% of executing together, which is under 1% of a node, in one pair of runs of `BenchmarkApply/carts` | The first two |
 
-## The second run: d003e2e7, at 25,000 carts a second
+## The second run: 8b157b5b, at 25,000 carts a second
 
 **It held.** None of 929 million answers was wrong, no command was refused or sent twice, and no cart expired late. The ledger was in memory. [The manual](../docs/performance.md#forty-minutes) has a plot.
 This build has [cheaper surveys](bugs/surveys-outlast-their-lead.md), [shorter rows and tables of recent keys](recent-keys.md), and [a tighter history](history-is-mostly-names.md). Those pages have each change's own gain.

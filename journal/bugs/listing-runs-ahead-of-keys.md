@@ -2,7 +2,7 @@
 
 **How it showed.** A cart expired while a listing was under way. The listing lacked it, and a `STOCK.GET` that was sent afterwards still showed its two units held.
 
-**Found by.** The simulator, in seed 91001934 of `d8dcee37`.
+**Found by.** The simulator, in seed 91001934 of `58445c28`.
 
 **Cause.** A listing [awaits no step that began after it](../listing-carts.md), so that it ends on a busy range. For a reserve it shows the cart as it was. But for an ending or a part sale it showed the outcome, which had yet to reach the keys.
 

@@ -39,7 +39,7 @@ Seed 780 of `8eb729e7` is the simulator's mistake. A node had lent its mark, all
 A real node refuses a wrong build before it asks, and now the simulator's does too: see the scenario `upgrade-old-build-awaits-no-keeper` and `TestAWrongBuildIsRefusedBeforeItAsksForTheMark`.
 The one wait stays, since a node that hears nobody cannot tell moved keepers from a network that is not up yet.
 
-**Two of 3,600 seeds of `d003e2e7`** did not follow the rules in time. Neither reported a loss or a wrong answer.
+**Two of 3,600 seeds of `8b157b5b`** did not follow the rules in time. Neither reported a loss or a wrong answer.
 
 - In 93002021, pieces of a group rightly waited out the quarter of an hour after a recovery, but `larch status` blamed a replica that had long been back. A piece that its neighbour keeps asking for
   tries nothing of its own, and so kept its last obstacle. It now forgets that: see `TestAPieceThatItsNeighbourKeepsAskingForForgetsWhatOnceStoppedIt`.
