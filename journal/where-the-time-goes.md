@@ -107,6 +107,9 @@ Here each sample of both runs is put under the first of those jobs that is on it
 **Why the last were last.** Of the 503 entries that took over 20 ms, 322 had waited longest for replication, 125 for their queue, and 56 for applying. The slowest took 36 ms.
 Only four syncs took over 20 ms, so this time the tail is not the disk's. We suspect brief shortages of a node's four cores, and did not trace them. No node was slower than another, and no leadership moved.
 
+**Higher rates.** On that store afterwards, with its carts opened anew, each had one trial of 60 s, with no closing audit. 30,000 held, with p99s of 9.5 ms for reads and 15.3 for commits, at 95 µs a cart and replica.
+33,750 missed, with 14.1 and 21.2, at 89 µs. Neither had a command refused. A minute is too short to meet the worst moments of a long run.
+
 ## What stands in the way
 
 A cart now costs 1.7 times the limit. No one thing makes up the rest.
