@@ -6,8 +6,8 @@
 
 **Cause**, by reading. gRPC can report the deadline of the last try just before the context does, so that error replaced the refusal.
 
-**Fix.** No later error replaces a refusal.
+**A first fix** let no later error replace a refusal. The same test then failed once more in the same way, so that did not cover what such a node answers.
 
-**Test.** The same test, which meets the race only by chance.
+**Fix.** Only the first try has the wait's deadline. Later ones are cancelled by its end, which the context then already shows.
 
-**Cost.** If a node refuses and then dies, the command still reports the refusal.
+**Test.** `TestAWaitThatRunsOutDoesNotCallItsNodeSilent`, whose context says late that it has ended.

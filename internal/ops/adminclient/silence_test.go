@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,4 +55,32 @@ func TestALongOrderIsAwaitedOnlyWhileItsNodeAnswers(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lateContext says that it has ended only a while after its deadline, as any context can for a moment.
+type lateContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c lateContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+func TestAWaitThatRunsOutDoesNotCallItsNodeSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, server := bufconn.Listen(1<<16), grpc.NewServer()
+		adminpb.RegisterAdminServer(server, preparer{pausedAt: time.Now().Add(time.Hour)})
+		go server.Serve(listener)
+		defer server.Stop()
+		c := New([]string{"node"})
+		defer c.Close()
+		dial := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return listener.Dial() })
+		c.conns["node"], _ = grpc.NewClient("passthrough:///node", append(c.options, dial)...)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := c.AwaitWhole(lateContext{ctx, time.Now().Add(30 * time.Second)})
+		if err == nil || !strings.Contains(err.Error(), "this node is frozen") {
+			t.Errorf("the wait ended with: %v", err)
+		}
+	})
 }

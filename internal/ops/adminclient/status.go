@@ -384,9 +384,13 @@ func untroubled(s *Status) error {
 
 // await polls until a status draws no objection. If ctx ends first, it returns the last one.
 func (c *Client) await(ctx context.Context, object func(*Status) error) error {
+	// A try that has ctx's deadline can time out just before ctx says so, and would pass for a silent node.
+	untimed, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
 	var objection error
-	for {
-		s, err := c.Status(ctx)
+	for try := ctx; ; try = untimed {
+		s, err := c.Status(try)
 		if errors.Is(err, ErrOtherCluster) {
 			return err
 		}
@@ -395,8 +399,8 @@ func (c *Client) await(ctx context.Context, object func(*Status) error) error {
 			if objection == nil {
 				return nil
 			}
-		} else if objection == nil || ctx.Err() == nil && !errors.Is(objection, ErrRefused) {
-			objection = err // a refusal stays, since the last try can time out just before ctx says so
+		} else if objection == nil || ctx.Err() == nil {
+			objection = err
 		}
 		if err := pause(ctx); err != nil {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), objection)
