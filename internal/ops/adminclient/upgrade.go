@@ -92,8 +92,8 @@ func (u upgrade) warnings() []string {
 		return []string{fmt.Sprintf("The upgrade to format %v is being finalized, but %v.", u.target, err)}
 	}
 	if u.newest > u.target {
-		return []string{fmt.Sprintf("The upgrade to format %v is not finalized, so the older build can still be "+
-			"put back. Once every node runs the new one, run `larch upgrade finalize`.", u.newest)}
+		return []string{fmt.Sprintf("The upgrade to format %v is not finalized, so a build of format %v can still be "+
+			"put back. Once every node runs the new one, run `larch upgrade finalize`.", u.newest, formats.Build(u.newest).Oldest())}
 	}
 	return nil
 }

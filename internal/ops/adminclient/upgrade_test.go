@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
@@ -16,5 +17,16 @@ func TestStatusNamesTheNodesThatAnUpgradeFromFormat8HasLeftOut(t *testing.T) {
 	}
 	if len(s.Problems) != 1 || !strings.Contains(s.Problems[0], "n2 and n3") {
 		t.Errorf("the problems are %q", s.Problems)
+	}
+}
+
+// A cluster is of format 9 after an upgrade from 950f4fe too, and that release refuses its folders from then on.
+func TestStatusSaysWhichBuildCanBePutBack(t *testing.T) {
+	r := rosterOf(3)
+	for _, node := range r.present {
+		node.Build = &adminpb.Build{Newest: uint32(formats.V11)}
+	}
+	if w := r.upgrade().warnings(); len(w) != 1 || !strings.Contains(w[0], "a build of format 10 can still be put back") {
+		t.Errorf("the warnings are %q", w)
 	}
 }
