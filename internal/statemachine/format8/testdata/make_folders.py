@@ -2,7 +2,8 @@
 """Writes stopped.tar.gz and killed.tar.gz: the data folders of clusters that build 950f4fe has run.
 
 Usage: make_folders.py LARCH, where LARCH is that build. make.sh builds it and runs this.
-With the release of a later format N, make_folders.py LARCH N writes killed-formatN.tar.gz, which also has carts.
+With the release of a later format N, make_folders.py LARCH N writes stopped-formatN.tar.gz and killed-formatN.tar.gz,
+which also have carts, and under-way-formatN.tar.gz. Further arguments, such as "stopped", choose among the three.
 
 Each archive has a folder for each node, the nodes' ports, and answers.txt. That has lines of
 the form "COMMAND -> REPLY", which the upgraded cluster must answer so, in order. A reply of "A | B" allows both.
@@ -22,6 +23,7 @@ import tempfile
 import threading
 import time
 import urllib.request
+from functools import partial
 
 LARCH = os.path.abspath(sys.argv[1])
 HOUR, DAY = 3_600_000, 86_400_000
@@ -57,9 +59,12 @@ class Cluster:
         assert verb.returncode == 0, args
         return output.strip()
 
-    def replicas_on(self, node):
+    def metric(self, node, name):
         with urllib.request.urlopen(f"http://{self.ports[node]['http']}/metrics") as page:
-            return sum(int(line.split()[1]) for line in page if line.startswith(b"larch_replicas "))
+            return sum(int(line.split()[1]) for line in page if line.startswith(name.encode() + b" "))
+
+    def replicas_on(self, node):
+        return self.metric(node, "larch_replicas")
 
     def end(self, how):
         for node in self.nodes:
@@ -90,11 +95,19 @@ class Shopper(threading.Thread):
         self.in_doubt = None  # what the keys held before the command that got no answer
         self.start()
 
-    def send(self, command):
+    def post(self, command):
         words = command.split()
+        self.port.write((f"*{len(words)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in words)).encode())
+        self.port.flush()
+
+    def expect(self, answer, *commands):
+        for command in commands:
+            reply = self.send(command)
+            assert reply == answer, (command, reply)
+
+    def send(self, command):
         while True:
-            self.port.write((f"*{len(words)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in words)).encode())
-            self.port.flush()
+            self.post(command)
             reply = self.port.readline().decode().strip()[1:]
             if not reply or reply.startswith("UNKNOWN"):
                 raise ConnectionError
@@ -158,19 +171,23 @@ class Shopper(threading.Thread):
                 (f"STOCK.GET {self.key}", f"[{self.on_hand - self.held()} 0]")]
 
 
-def stopped():
+def stopped(name: str = "stopped", has_carts: bool = False) -> None:
     """A cluster with a window of its own, tokens and an import, whose rows and ids are in files."""
-    c = Cluster("stopped", 9810, "--id-window 2h --tune tree-bytes=300 --tune save-period=200ms")
+    c = Cluster(name, 9810, "--id-window 2h --tune tree-bytes=300 --tune save-period=200ms")
     c.larch("split", "k02", "k04")
-    for name in "till", "revoked":
-        (c.dir / f"{name}.token").write_text(c.larch("token", "create", name, "--role", "write", "--prefix", "k0"))
+    for token in "till", "revoked":
+        (c.dir / f"{token}.token").write_text(c.larch("token", "create", token, "--role", "write", "--prefix", "k0"))
     c.larch("token", "revoke", "revoked")
     (c.dir / "rows.csv").write_text(ROWS)
     c.larch("import", "rows.csv")
+    if has_carts:
+        use_carts(c)
+        use_a_store(c)
     shoppers = [Shopper(c, i, range(80)) for i in range(6)]
     answers = [a for s in shoppers for a in s.answers()]
+    ttl = (80 if has_carts else 400) * DAY  # only format 8 allowed more than 90 days
     for command in ("STOCK.ADD imported/007 -2 sale", "SET plain value",
-                    f"STOCK.RESERVE imported/008 long 3 {400 * DAY}", "STOCK.RESERVE imported/008 short 1 1"):
+                    f"STOCK.RESERVE imported/008 long 3 {ttl}", "STOCK.RESERVE imported/008 short 1 1"):
         shoppers[0].send(command)
     time.sleep(3)
     c.end(signal.SIGTERM)
@@ -191,6 +208,54 @@ def use_carts(c: Cluster) -> None:
                     "STOCK.ADJUST k05/moved a/milk -10 z/tea 10"):
         reply = till.send(command)
         assert reply in ("OK", "100"), (command, reply)
+
+
+def use_a_store(c: Cluster) -> None:
+    """Leaves the store s1/, whose carts lie in one range with their keys, a cursor for it, and an import to undo."""
+    (c.dir / "cursor").write_text(c.larch("feed", "start", "s1/", "s10"))
+    till = Shopper(c, 98, ())
+    till.expect("20", "STOCK.ADD s1/cup 20 first", "STOCK.ADD s1/pot 20 first")
+    till.expect("OK", f"CART.RESERVE s1/changed 1 {DAY} s1/cup 1", f"CART.RESERVE s1/changed 2 {DAY} s1/cup 2 s1/pot 1",
+                f"CART.RESERVE s1/cup#hold=mine 1 {DAY} s1/cup 4 s1/pot 4",  # a name such as Go's ReserveCart made
+                f"CART.RESERVE s1/sold 1 {DAY} s1/cup 3 s1/pot 3", "CART.COMMIT s1/sold 1 s1/cup 3",
+                "CART.RESERVE s1/brief 1 500 s1/pot 5")
+    till.expect("INSUFFICIENT", f"CART.RESERVE s1/changed 3 {DAY} s1/cup 99")
+    (c.dir / "mistake.csv").write_text("s1/lid,7\n")
+    c.larch("import", "mistake.csv")
+
+
+def under_way(name: str) -> None:
+    """A cluster that is killed while its carts wait for a key whose range has no majority."""
+    c = Cluster(name, 9850, "")
+    c.add_node("--join", c.ports[0]["addr"])
+    c.larch("split", *(f"k{i:02}" for i in range(12)))
+    # The nodes n3 and n4 will be paused. The carts' range must do without them, and the far key's must not.
+    while True:
+        time.sleep(1)
+        voters = {r["start"]: {x["node"] for x in r["replicas"]} for r in json.loads(c.larch("ranges", "--json"))}
+        near = [start for start, nodes in voters.items() if start and len(nodes) == 3 and nodes >= {1, 2}]
+        far = [start for start, nodes in voters.items() if start and len(nodes) == 3 and nodes >= {3, 4}]
+        if near and far:
+            break
+    near, far = f"{near[0]}/", f"{far[0]}/"
+    lines = f"{near}cup 2 {far}pot 2"
+    till = Shopper(c, 0, ())
+    till.expect("100", f"STOCK.ADD {near}cup 100 first", f"STOCK.ADD {far}pot 100 first")
+    till.expect("OK", *(f"CART.RESERVE {near}{cart} 1 {DAY} {lines}" for cart in ("changed", "part", "sold", "left")))
+    for node in c.nodes[2:]:
+        node.send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    commands = (f"CART.RESERVE {near}new 1 {DAY} {lines}", f"CART.RESERVE {near}changed 2 {DAY} {near}cup 5 {far}pot 7",
+                f"CART.SELL {near}part 2 {near}cup 1 {far}pot 1", f"CART.COMMIT {near}sold 1",
+                f"CART.RELEASE {near}left", f"STOCK.ADJUST {near}moved {near}cup -10 {far}pot 10")
+    for command in commands:
+        till.post(command)
+    time.sleep(2)
+    owed = sum(c.metric(node, "larch_cart_lines_owed") for node in (0, 1))
+    assert owed >= len(commands), owed
+    c.end(signal.SIGKILL)
+    (c.dir / "finished.txt").write_text(f"STOCK.MGET {near}cup {far}pot -> [[87 8] [107 10]]")
+    c.archive([(command, "OK") for command in commands])
 
 
 def killed(name: str = "killed", has_carts: bool = False) -> None:
@@ -221,7 +286,10 @@ def killed(name: str = "killed", has_carts: bool = False) -> None:
 
 
 if len(sys.argv) > 2:
-    killed(f"killed-format{sys.argv[2]}", has_carts=True)
+    makers = {"stopped": partial(stopped, has_carts=True), "killed": partial(killed, has_carts=True),
+              "under-way": under_way}
+    for kind in sys.argv[3:] or makers:
+        makers[kind](f"{kind}-format{sys.argv[2]}")
 else:
     stopped()
     killed()
