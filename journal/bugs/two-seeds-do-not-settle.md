@@ -43,7 +43,11 @@ The one wait stays, since a node that hears nobody cannot tell moved keepers fro
 
 - In 93002021, pieces of a group rightly waited out the quarter of an hour after a recovery, but `larch status` blamed a replica that had long been back. A piece that its neighbour keeps asking for
   tries nothing of its own, and so kept its last obstacle. It now forgets that: see `TestAPieceThatItsNeighbourKeepsAskingForForgetsWhatOnceStoppedIt`.
-- In 93002611, the only node of a range's first home was draining, could give its replicas to nobody, and went on leading. The judge expects the second home then. We think that the judge is wrong, and have not yet changed it.
+- In 93002611, the only node of a range's first home was draining, could give its replicas to nobody, and went on leading. The judge expected the second home then, as did a sentence of the manual. Both were wrong.
+  The contract asks for the first home that can lead, and that node could. `larch node drain` refuses such a node, but the simulator's operator goes round that check, and a real cluster gets there if the home's other node dies during a drain.
+  Ranking a draining node as no home would have satisfied the judge in one line. We did not try it, since every ordinary drain would then send the node's leaderships to another region until its replicas had moved.
+  The judge, `mayLead`, now allows one more state: a leader that is draining, is in an earlier home than any active node, and cannot be spared. With that change alone, the seed passes at `8b157b5b`.
+  `TestOnlyADrainingNodeThatCannotBeSparedMayLeadAheadOfTheFirstActiveHome` shows what it still refuses.
 
 A run that did not settle used to skip the check of its history, which could have hidden a loss. It is now checked, with the requests that were under way as of unknown outcome.
 The test is `TestTheHistoryOfARunThatDoesNotSettleIsJudged`.
