@@ -15,17 +15,20 @@ DIST_BUILD = CGO_ENABLED=0 $(GO) build -trimpath -buildvcs=auto -ldflags '-X mai
 VERSION =
 ARCHES ?= amd64 arm64
 
-dist: ## Build the release archives for Linux, and their checksums, in out/dist; needs GNU tar
+# An archive has the committed source beside its binary, since the manual links to the examples, the journal and the code.
+dist: ## Build the release archives for Linux, and their checksums, in out/dist; needs git and GNU tar
 	rm -rf out/dist
 	$(DIST_BUILD) -o out/dist/larch ./cmd/larch
+	git archive -o out/dist/source.tar HEAD
 	set -e; version=$$(out/dist/larch version | cut -d ' ' -f 2 | tr -d '()'); rm out/dist/larch; \
 	for arch in $(ARCHES); do \
 		name=larch-$$version-linux-$$arch; \
 		GOOS=linux GOARCH=$$arch $(DIST_BUILD) -o out/dist/$$name/larch ./cmd/larch; \
-		cp -R LICENSE README.md CHANGELOG.md deploy docs out/dist/$$name; \
+		tar -x -f out/dist/source.tar -C out/dist/$$name; \
 		tar -C out/dist --owner 0 --group 0 --mode u=rwX,go=rX --sort name -czf out/dist/$$name.tar.gz $$name; \
 		rm -r out/dist/$$name; \
 	done
+	rm out/dist/source.tar
 	cp out/sdk/packages/* out/dist
 	cd out/dist && sha256sum *.tar.gz *.whl *.tgz > SHA256SUMS
 
