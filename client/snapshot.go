@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -73,12 +74,13 @@ func withSettlements(rows iter.Seq2[Row, error], settlements []*larchpb.Settleme
 	}
 }
 
-// takeCut asks one node after another, until one gives a definite answer or the time is up.
+// takeCut asks one node after another, until one gives a definite answer or the time is up. A node that is cut off
+// from its peers can take the Client's whole timeout to say so. A second node is therefore asked unless ctx has ended.
 func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*larchpb.CutResponse, error) {
 	timeout, _ := c.timeFor(ctx)
 	giveUpAt := c.runtime.Now() + timeout
-	for {
-		cut, err := c.askForCut(ctx, request)
+	for attempt, candidates := 1, c.seeds; ; attempt++ {
+		node, cut, err := c.askForCut(ctx, candidates, request)
 		failure := &Error{Op: opNames[command.ScanAt], Key: string(request.GetStart()), detail: status.Convert(err).Message()}
 		switch code := status.Code(err); {
 		case err == nil:
@@ -93,9 +95,13 @@ func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*lar
 			failure.Err = ErrUnauthenticated
 		case c.ctx.Err() != nil:
 			failure.Err = ErrClosed
-		case ctx.Err() != nil || c.runtime.Now() > giveUpAt:
+		case ctx.Err() != nil || attempt > 1 && c.runtime.Now() > giveUpAt:
 			failure.Err, failure.cause = ErrTryAgain, ctx.Err()
 		default:
+			others := slices.DeleteFunc(shuffledMembers(node), func(addr string) bool { return addr == node.Addr })
+			if candidates = others[:min(len(others), maxCandidates)]; len(candidates) == 0 {
+				candidates = c.seeds
+			}
 			sleep(ctx, refreshGap)
 			continue
 		}
@@ -103,17 +109,20 @@ func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*lar
 	}
 }
 
-// askForCut asks the node that is the quickest to say that it is of the Client's cluster.
-func (c *Client) askForCut(ctx context.Context, request *larchpb.CutRequest) (*larchpb.CutResponse, error) {
+// askForCut asks the candidate that is the quickest to say that it is of the Client's cluster. It returns that node, if
+// there was one, also with an error.
+func (c *Client) askForCut(
+	ctx context.Context, candidates []string, request *larchpb.CutRequest,
+) (seeds.Seed, *larchpb.CutResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestPage)
 	defer cancel()
-	seed, err := seeds.Find(ctx, c.seeds, c.cluster, c.clusterAt)
+	node, err := seeds.Find(ctx, candidates, c.cluster, c.clusterAt)
 	if err != nil {
-		return nil, err
+		return node, nil, err
 	}
-	conn, err := c.connect(seed.Addr)
+	conn, err := c.connect(node.Addr)
 	if err != nil {
-		return nil, err
+		return node, nil, err
 	}
 	defer conn.Close()
 	// The connection fails after pageTimeout of silence, and a cut of many ranges can take longer. So the node is
@@ -123,5 +132,6 @@ func (c *Client) askForCut(ctx context.Context, request *larchpb.CutRequest) (*l
 			_, _ = c.page(ctx, conn, math.MaxInt64) // a failure of the connection ends the cut too
 		}
 	}()
-	return larchpb.NewLarchClient(conn).Cut(c.withToken(ctx), request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	cut, err := larchpb.NewLarchClient(conn).Cut(c.withToken(ctx), request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+	return node, cut, err
 }

@@ -34,6 +34,8 @@ const (
 	pageTimeout, longestPage = 2 * time.Second, time.Minute
 	// candidateTimeout is the most that a Dial loses to nodes that are out of reach, when a seed has answered.
 	candidateTimeout = 500 * time.Millisecond
+	// maxCandidates is how many random nodes are asked at once, where any one of them will do.
+	maxCandidates = 3
 )
 
 // topology keeps a Client's nodes and ranges up to date.
@@ -87,20 +89,25 @@ func (t *topology) fetchFirst(ctx context.Context, seed seeds.Seed) error {
 // firstSource returns whom to ask for the whole map. Clients that start together tend to have the same seeds, and
 // would overload them. So in a large cluster it is the quickest of a few random nodes, or the seed if none answers.
 func (t *topology) firstSource(ctx context.Context, seed seeds.Seed) string {
-	const candidates = 3
-	isRemoved := func(addr string) bool { return slices.Contains(seed.Removed, addr) }
-	nodes := slices.DeleteFunc(slices.Clone(seed.Nodes), isRemoved)
-	if len(nodes) <= candidates {
+	nodes := shuffledMembers(seed)
+	if len(nodes) <= maxCandidates {
 		return seed.Addr
 	}
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	ctx, cancel := context.WithTimeout(ctx, candidateTimeout)
 	defer cancel()
-	quickest, err := seeds.Find(ctx, nodes[:candidates], seed.Cluster, t.client.clusterAt)
+	quickest, err := seeds.Find(ctx, nodes[:maxCandidates], seed.Cluster, t.client.clusterAt)
 	if err != nil {
 		return seed.Addr
 	}
 	return quickest.Addr
+}
+
+// shuffledMembers returns the addresses of the nodes that a seed knows of, without the removed ones, in random order.
+func shuffledMembers(seed seeds.Seed) []string {
+	isRemoved := func(addr string) bool { return slices.Contains(seed.Removed, addr) }
+	nodes := slices.DeleteFunc(slices.Clone(seed.Nodes), isRemoved)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
 }
 
 var errNoAnswer = errors.New("no answer")

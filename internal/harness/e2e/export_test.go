@@ -15,7 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/client"
@@ -305,6 +307,35 @@ func TestASnapshotShowsNothingThatHappensAfterItsCut(t *testing.T) {
 	_, err = bulk.Export(&export, rows)
 	if must(t, err); export.String() != file.String() {
 		t.Errorf("the snapshot has %d bytes, not %d, and ends with %q", export.Len(), file.Len(), export.String()[export.Len()-40:])
+	}
+}
+
+// A removed node that still runs tells callers of the cluster, but reaches none of its ranges.
+func TestAnExportGoesAroundASeedThatReachesNoRange(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 4})
+	c.script("STOCK.SET cup 9 count -> OK")
+	c.verb("node remove n4").prints("is removed")
+	removed := c.Node(3)
+	conn, err := grpc.NewClient(removed.Addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	eventually(t, func() error {
+		if _, err := larchpb.NewLarchClient(conn).Cut(bounded(t), &larchpb.CutRequest{}); status.Code(err) != codes.Aborted {
+			return fmt.Errorf("the removed node answers a cut with %v", err)
+		}
+		return nil
+	})
+
+	shop, err := client.Dial(bounded(t), []string{removed.Addr})
+	must(t, err)
+	defer shop.Close()
+	rows, err := shop.Snapshot(t.Context(), "", "") // with the default timeout, as in larch export
+	must(t, err)
+	var export strings.Builder
+	_, err = bulk.Export(&export, rows)
+	if must(t, err); export.String() != "key,on_hand\ncup,9\n" {
+		t.Errorf("the export is %q", export.String())
 	}
 }
 
