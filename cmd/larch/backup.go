@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/ops/archive"
 	"github.com/larchkv/larch/internal/ops/objects"
 )
@@ -37,12 +36,7 @@ type backupCmd struct {
 type retention time.Duration
 
 func (r *retention) UnmarshalText(text []byte) error {
-	keep, err := time.ParseDuration(string(text))
-	if number, inDays := strings.CutSuffix(string(text), "d"); inDays {
-		var days uint64
-		days, err = strconv.ParseUint(number, 10, 16)
-		keep = time.Duration(days) * 24 * time.Hour
-	}
+	keep, err := ticks.ParseDuration("--keep", string(text))
 	// Whoever writes 6m for half a year must not lose all but six minutes.
 	if string(text) != "latest" && (err != nil || keep < time.Hour) {
 		return fmt.Errorf("%q is not an hour or more: write it like 30d or 36h, or as latest", text)

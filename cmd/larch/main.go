@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/larchkv/larch/internal/base/ticks"
 )
 
 // A group is a heading in the help. The verbs are listed in the groups' order.
@@ -60,6 +62,7 @@ func newParser() *kong.Kong {
 		kong.ShortUsageOnError(),
 		kong.WithHyphenPrefixedParameters(true),
 		kong.KindMapper(reflect.String, kong.MapperFunc(verbatim)),
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(duration)),
 	}
 	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
 		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decimal)))
@@ -101,6 +104,17 @@ func decimal(ctx *kong.DecodeContext, target reflect.Value) error {
 		return fmt.Errorf("%q is not a decimal %s", text, target.Kind())
 	}
 	return nil
+}
+
+// duration reads a time with its unit. Kong's own way has no days, in which ttls and id windows are counted.
+func duration(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("duration")
+	if err != nil {
+		return err
+	}
+	d, err := ticks.ParseDuration("the value", token.String())
+	target.SetInt(int64(d))
+	return err
 }
 
 // verbOf returns the struct of the verb's flags.

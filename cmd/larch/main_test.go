@@ -79,6 +79,32 @@ func TestNumbersAreDecimal(t *testing.T) {
 	}
 }
 
+func TestEveryDurationMayBeInDays(t *testing.T) {
+	// The flag's value; "" if it is refused.
+	for given, want := range map[string]string{
+		"cart reserve c 1 k 1 --ttl 90d":  "2160h0m0s",
+		"stock extend k h --ttl=7d":       "168h0m0s",
+		"stock extend k h --ttl 1h30m":    "1h30m0s",
+		"dev --dir d --id-window 2d":      "48h0m0s",
+		"status --wait 0":                 "0s",
+		"cart extend c --ttl 900000":      "",
+		"cart extend c --ttl 1.5d":        "",
+		"cart extend c --ttl 9999999999d": "",
+	} {
+		got := ""
+		if chosen, err := newParser().Parse(strings.Fields(given)); err == nil {
+			for _, step := range chosen.Path {
+				if step.Flag != nil {
+					got = fmt.Sprint(step.Flag.Target)
+				}
+			}
+		}
+		if got != want {
+			t.Errorf("%q gave %q, not %q", given, got, want)
+		}
+	}
+}
+
 func TestCompletion(t *testing.T) {
 	for line, want := range map[string]string{
 		"sta":                     "start status",
