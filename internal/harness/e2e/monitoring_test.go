@@ -98,6 +98,9 @@ func TestMetricsFeedTheAlerts(t *testing.T) {
 	c.verb("split m --certs " + c.admin).prints()
 	shows(t, metrics, `\nlarch_ready 1\n`, `\nlarch_replicas 3\n`, `\nlarch_replicas_leaderless 0\n`, `"split-published"} 1\n`)
 	shows(t, metrics, `\nlarch_peer_connections [1-9]`, `\nlarch_peer_messages_total\S+ [1-9]`)
+	// Series are listed by name, so a help text must not lean on its neighbour in the source.
+	shows(t, metrics, `HELP larch_budget_bytes .*requests`, `HELP larch_disk_size_bytes .*data folder`,
+		`HELP larch_id_forecast_bytes .*on disk`, `HELP larch_ids_outgrow_disk .*ids`)
 
 	c.Node(1).Kill()
 	c.Node(2).Kill()

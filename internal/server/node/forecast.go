@@ -23,7 +23,7 @@ func (g gauges) ids(out scrape) {
 	f := g.node.ids.Latest()
 	out.seconds("id_window_seconds", "The cluster's id window.", g.member.Ticks.Reading().Window)
 	out.gauge("id_bytes", "Size of the ids and holds on disk.", f.StoredBytes)
-	out.gauge("id_forecast_bytes", "What that will come to, if new ids go on at the present rate.", f.SteadyBytes)
-	out.gauge("ids_outgrow_disk", "Whether that will not fit, at a rate that has lasted.", one(f.Outgrows))
+	out.gauge("id_forecast_bytes", "What the ids and holds will take on disk, if new ids go on at the present rate.", f.SteadyBytes)
+	out.gauge("ids_outgrow_disk", "Whether a window of ids will not fit on the disk, at a rate that has lasted.", one(f.Outgrows))
 	out.gauge("index_bytes", "Memory of the indexes and filters of the store's files.", g.member.Host.IndexBytes())
 }

@@ -27,7 +27,7 @@ func (g gauges) Collect(series chan<- prometheus.Metric) {
 	out.gauge("ready", "Whether /readyz succeeds.", one(g.node.unready() == nil))
 	b := g.node.budget
 	out.gauge("budget_used_bytes", "Memory that is claimed for requests and replies.", int64(b.Used()))
-	out.gauge("budget_bytes", "Memory that can be.", int64(b.Limit()))
+	out.gauge("budget_bytes", "Memory that can be claimed for requests and replies.", int64(b.Limit()))
 	out.gauge("budget_waiting", "Large requests and replies that wait for memory.", int64(b.Waiting()))
 	out.seconds("round_period_seconds", "Time between rounds, or zero while there is CPU to spare.", g.member.Rounds.Period())
 	g.problems(out)
@@ -63,7 +63,7 @@ func (g gauges) host(out scrape) {
 	out.gauge("log_budget_bytes", "Size beyond which the log is trimmed whoever needs it.", g.node.cfg.Host.LogBytes)
 	out.gauge("state_bytes", "Size of the state store on disk.", h.StateBytes)
 	out.gauge("disk_free_bytes", "Free space on the data folder's file system.", h.DiskFreeBytes)
-	out.gauge("disk_size_bytes", "Size of that file system.", h.DiskBytes)
+	out.gauge("disk_size_bytes", "Size of the data folder's file system.", h.DiskBytes)
 	out.gauge("disk_full", "Whether the disk is down to its reserve.", one(h.Full))
 	out.gauge("disk_stalled", "Whether a sync of the log is overdue.", one(h.Overdue))
 
