@@ -50,8 +50,8 @@ spec:
       automountServiceAccountToken: false
       # The links would be variables such as LARCH_PORT, which a node takes for misspelled settings.
       enableServiceLinks: false
-      # After preStop, a node waits up to 30 s for load balancers, and gives up on the rest of its stop after 15 s.
-      terminationGracePeriodSeconds: 60
+      # After the 5 s of preStop, a node waits up to 30 s for load balancers, and gives up on the rest of its stop after 29 s.
+      terminationGracePeriodSeconds: 65
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532
