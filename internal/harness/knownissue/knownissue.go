@@ -6,7 +6,8 @@ package knownissue
 
 import "testing"
 
-// Expect takes what a test saw of the bug in journal/bug-NAME.md, and fails the test if that is nothing.
+// Expect takes what a test saw of a bug, and fails the test if that is nothing. The name is that of the bug's page
+// in journal/bugs, if it has one of its own.
 func Expect(t testing.TB, name string, shown error) {
 	t.Helper()
 	if shown == nil {
