@@ -9,21 +9,21 @@ import (
 // leaders then go on with the others, and send the entries again later.
 type appendPressure struct {
 	onAll bool
-	// The others bear only on a follower that has entries to apply.
-	applyBehind   bool
-	logOverBudget bool
+	// applyBehind bears only on a follower that has entries to apply.
+	applyBehind bool
+	// backlogPinsLog bears only on a follower that has a backlog, and only while its range has a majority without it.
+	backlogPinsLog bool
 }
 
 func (h *Host) appendPressure() appendPressure {
 	behind, full := h.backlogged()
 	storeStalled := h.writeStalled() && !h.disk.isFull()
-	return appendPressure{full || storeStalled || h.logBacklogged(), behind, h.janitor.logOverBudget.Load()}
+	return appendPressure{full || storeStalled || h.logBacklogged(), behind, h.janitor.backlogPinsLog.Load()}
 }
 
 func (p appendPressure) drops(g *group) bool {
-	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
-	pinsLog := p.logOverBudget && g.log.Pin() <= g.host.cfg.Store.Log.Tail()
-	return p.onAll || (p.applyBehind || pinsLog) && g.applier.busy()
+	swellsLog := p.backlogPinsLog && g.hasBacklog.Load() && g.host.othersSuffice(g.desc.Load())
+	return p.onAll || swellsLog || p.applyBehind && g.applier.busy()
 }
 
 // shouldPutOff reports whether an append of entries that are already committed should be dropped while compactions are

@@ -49,6 +49,7 @@ type group struct {
 	isStranded       atomic.Bool // mirrors the phase
 	wasDismissed     atomic.Bool // it has been in that phase
 	abstains         atomic.Bool // it confirms no leader's reads; see makeRoomFor
+	hasBacklog       atomic.Bool // see Replica.HasBacklog; as of the last step
 	preparingSplit   atomic.Bool // see prepareSplit
 	share            admission.Share
 	traffic          traffic
@@ -180,6 +181,9 @@ func (g *group) advance() (awaitsRound bool) {
 		r.Submit(in.calls)
 		g.schedule(r.Advance(), now)
 		awaitsRound = r.AwaitsRound()
+	}
+	if hasBacklog := g.replica != nil && g.replica.HasBacklog(); hasBacklog != g.hasBacklog.Load() {
+		g.hasBacklog.Store(hasBacklog)
 	}
 	g.host.memory.noteUnstepped(-in.weight)
 	in.reset()

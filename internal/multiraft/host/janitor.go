@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +19,9 @@ const (
 type janitor struct {
 	host *Host
 
-	logOverBudget atomic.Bool // the log is far beyond its budget
-	resting       atomic.Bool // the node is idle, and the last pass left its replicas alone
+	logOverBudget  atomic.Bool // the log is far beyond its budget
+	backlogPinsLog atomic.Bool // see isPinnedByBacklog
+	resting        atomic.Bool // the node is idle, and the last pass left its replicas alone
 
 	// These belong to the pass.
 	flushedAt   time.Duration
@@ -98,6 +100,7 @@ func (j *janitor) keepLogWithin(budget int64) {
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	overBudget := log.Bytes() > budget
 	j.logOverBudget.Store(log.Bytes() > h.disk.loan.logLimit(h.cfg.LogBytes)+h.cfg.LogBytes)
+	j.backlogPinsLog.Store(j.isPinnedByBacklog(head))
 
 	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
 	stride := max(2, log.Segments(budget/16))
@@ -120,6 +123,17 @@ func (j *janitor) keepLogWithin(budget int64) {
 		j.vacatedAt = flushes
 		j.vacate(head, replica.KeepForAll)
 	}
+}
+
+// isPinnedByBacklog reports whether entries that have yet to be applied keep the log half as large again as its budget.
+//
+// A log that is over its budget is trimmed, for every range that the node follows, as far as the state is durable. So
+// no follower that keeps up needs so old a segment. A logLoan is for what leaders keep, and makes no difference here.
+func (j *janitor) isPinnedByBacklog(head uint32) bool {
+	h, log := j.host, j.host.cfg.Store.Log
+	overdue := head - min(head, log.Segments(h.cfg.LogBytes*3/2))
+	pins := func(g *group) bool { return g.hasBacklog.Load() && g.follows() && g.log.Pin() < overdue }
+	return log.Tail() < overdue && slices.ContainsFunc(h.ranges.all(), pins)
 }
 
 // mayRest reports whether this pass may leave out the chores that visit every replica.

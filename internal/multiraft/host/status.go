@@ -133,7 +133,8 @@ func (h *Host) Stats() Stats {
 	own := h.Health()
 	return Stats{
 		State: own, Overdue: own.Stalled || h.cfg.Store.Log.Stuck() > stallLimit,
-		ApplyBehind: behind || full, LogBehind: h.janitor.logOverBudget.Load() || h.logBacklogged(),
+		ApplyBehind:      behind || full || h.janitor.backlogPinsLog.Load(),
+		LogBehind:        h.janitor.logOverBudget.Load() || h.logBacklogged(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(), Shedding: h.admission.Shedding(),
 		Replicas: h.ranges.size(), Leaders: int(h.leaderships.count.Load()),

@@ -30,6 +30,11 @@ func (d *dispatcher) dispatchCommitted() {
 	}
 }
 
+// HasBacklog reports whether committed entries wait in the log, because the apply worker has all that it may have.
+func (r *Replica) HasBacklog() bool {
+	return r.dispatcher.bytes >= r.ApplyBytes && r.dispatcher.last < r.log.Commit
+}
+
 // dispatchPrepared dispatches the next committed entries, for as long as those are Prepared.
 func (d *dispatcher) dispatchPrepared() {
 	for r := d.r; d.last < r.log.Commit; {
