@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 )
 
@@ -140,6 +141,27 @@ func TestUnequalNodesComeToRest(t *testing.T) {
 	if t.Logf("the weak nodes lead from %.2f to %.2f of what they can", least, slices.Max(weakShares)); least < 0.25 {
 		t.Error("one of them is all but idle")
 	}
+}
+
+// Each node in turn loses three eighths of its processors for 30 s, as to a virtual machine's host.
+func TestNodesWhoseHostsStealTimeComeToRest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes some seconds, and minutes with the race detector")
+	}
+	c := newChain(t, 6)
+	spell := func(victim int) (elections int) {
+		c.limits = slices.Repeat([]float64{1.6 * nodeRate}, len(c.Machines))
+		c.limits[victim] *= 5.0 / 8
+		return c.watch(30 * time.Second)
+	}
+	c.watch(30 * time.Second)
+	spell(0)
+	spell(1)
+	var churn error
+	if elections := spell(2) + spell(3); elections > len(c.Machines)/2 {
+		churn = fmt.Errorf("there were %d elections in the second minute", elections)
+	}
+	knownissue.Expect(t, "stolen-time-brings-refusals", churn)
 }
 
 func TestAnOverloadThatAllNodesShareMovesNothing(t *testing.T) {
