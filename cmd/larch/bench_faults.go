@@ -14,7 +14,7 @@ import (
 
 // benchFaultFlags measure what faults cost. They are off since they harm the cluster. See journal/faults-at-peak.md.
 type benchFaultFlags struct {
-	Fault     []string      `group:"Faults" help:"Run a trial with each of these, on a --local cluster: start, kill, power-cut, freeze, cut-off, zone-cut, slow-cpu, half-cpu, slow-disk, roll, grow, sale, overload, crowd, import, export, scan, verify, backup, rebuild; and with --regions, region-kill, region-freeze, region-cut, region-deaf, region-mute. Callers then retry for 2s. A sale alone works on any cluster." placeholder:"NAME"`
+	Fault     []string      `group:"Faults" help:"Run a trial with each of these, on a --local cluster: start, kill, power-cut, freeze, cut-off, zone-cut, slow-cpu, half-cpu, slow-disk, roll, grow, sale, overload, crowd, import, export, scan, verify, backup, rebuild; and with --regions, region-kill, region-freeze, region-cut, region-deaf, region-mute. Callers then retry for 2s, or --retry-for. A sale alone works on any cluster." placeholder:"NAME"`
 	FaultFor  time.Duration `group:"Faults" help:"How long each lasts, from the end of the warm-up. The default is half of --duration."`
 	Cold      bool          `group:"Faults" help:"Take a node's files out of the page cache whenever a fault starts it."`
 	FaultSize int           `group:"Faults" help:"Carts in a crowd, or rows in an import. By default 100,000 and 2,000,000." placeholder:"N"`
@@ -52,7 +52,7 @@ func (c *benchCmd) validateFaults() error {
 
 func (c *benchCmd) offerWithFaults(ctx context.Context, injector *fault.Injector, b *bench.Bench) error {
 	for _, name := range c.Fault {
-		plan := bench.Plan{Rate: c.Rate[0], Warmup: c.Warmup, Duration: c.Duration}
+		plan := bench.Plan{Rate: c.Rate[0], Warmup: c.Warmup, Duration: c.Duration, Patience: c.RetryFor}
 		if c.StartAt != 0 {
 			plan.Start = time.Unix(c.StartAt, 0)
 		}

@@ -5,6 +5,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -51,7 +52,7 @@ var events = map[string]event{
 }
 
 const (
-	// patience is for how long a caller retries during these trials. A command with no answer by then is given up.
+	// patience is for how long a caller retries during these trials, unless the plan says. It then gives up.
 	patience = 2 * time.Second
 	// recoveryLimit is how long the cluster has, before each trial, to be whole and to spread its leaderships.
 	recoveryLimit = 2 * time.Minute
@@ -148,7 +149,7 @@ func (in *Injector) Prepare(ctx context.Context, name string, plan *bench.Plan) 
 			return fmt.Errorf("waiting for the cluster to be whole and even, before the fault %s: %w", name, err)
 		}
 	}
-	plan.Patience = patience
+	plan.Patience = cmp.Or(plan.Patience, patience)
 	return events[name](in, ctx, plan)
 }
 
