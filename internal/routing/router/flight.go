@@ -337,6 +337,9 @@ func (r *Router) take(w *work, a *attempt) {
 	if a.large > 0 {
 		r.sendWaitingLarge(w, a)
 	}
+	if a.Status == command.Done {
+		a.noteLeader()
+	}
 	if f := a.flight; f != nil {
 		f.out, f.replied = false, r.now(w)
 		r.judge(w, f, a)
@@ -345,6 +348,19 @@ func (r *Router) take(w *work, a *attempt) {
 			f.abandon()
 		}
 		r.judge(w, f, a)
+	}
+}
+
+// noteLeader learns from a copy that was served, even if its call has ended. A distant leader's answers to the calls
+// that waited for its election may all come after their deadlines.
+func (a *attempt) noteLeader() {
+	if a.target == nil {
+		return
+	}
+	a.node.redirects = 0
+	a.target.noteServed(a.node.id, a.sent)
+	if a.Forward && !a.target.has(a.node.id) { // it would never say when the leader is in reach again
+		a.target.passOver(a.node.id)
 	}
 }
 
@@ -357,13 +373,6 @@ func (r *Router) judge(w *work, f *Flight, a *attempt) {
 	switch a.Status {
 	case command.Done:
 		a.node.window.noteServed()
-		a.node.redirects = 0
-		if a.target != nil {
-			a.target.noteServed(a.node.id, a.sent)
-			if a.Forward && !a.target.has(a.node.id) { // it would never say when the leader is in reach again
-				a.target.passOver(a.node.id)
-			}
-		}
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		f.call.Spent = a.Spent
 		r.complete(w, f, outcome{status: command.Done})
@@ -474,6 +483,7 @@ func (r *Router) redirect(w *work, f *Flight, a *attempt) *target {
 	case to == nil:
 	case f.hint != 0 && r.usable(w, f.hint) != nil:
 		to.leader = f.hint
+		r.nodes.get(f.hint).redirects = 0
 	case !a.Forward && r.needsForwarding(w, a, to):
 		f.hint, f.forward = a.node.id, true
 	default:

@@ -50,7 +50,7 @@ type node struct {
 	askedAt time.Duration
 	// missedGlance means that it has answered no call since it left a glance waiting.
 	missedGlance bool
-	// redirects counts the copies that it has sent on, for ranges that it had led, since it last served one.
+	// redirects counts the copies that it has sent on, for ranges that it had led, since it last served one or was named as a leader.
 	redirects int
 	// crawled is for how long its link had been crawling, when that was last asked.
 	crawled, lookedAt time.Duration
