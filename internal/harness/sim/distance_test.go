@@ -78,9 +78,18 @@ func (c *continent) call(store int, op command.Op, done func(took time.Duration)
 }
 
 // trade sends each store so many commands a second for a time, and returns what each store's took, quickest first.
-func (c *continent) trade(rate int, lasting time.Duration, ops ...command.Op) (took [testRanges][]time.Duration) {
-	sent, answered := 0, 0
+func (c *continent) trade(rate int, lasting time.Duration, ops ...command.Op) [testRanges][]time.Duration {
+	var stores []int
 	for store := range testRanges {
+		stores = append(stores, store)
+	}
+	return c.tradeIn(stores, rate, lasting, ops...)
+}
+
+// tradeIn is trade in some of the stores.
+func (c *continent) tradeIn(stores []int, rate int, lasting time.Duration, ops ...command.Op) (took [testRanges][]time.Duration) {
+	sent, answered := 0, 0
+	for _, store := range stores {
 		for range rate * int(lasting/time.Millisecond) / 1000 {
 			op := ops[sent%len(ops)]
 			sent++
@@ -192,6 +201,26 @@ func TestEveryStoreIsServedWithinThreeSecondsOfLosingARegion(t *testing.T) {
 				t.Errorf("a command took %v", slowest)
 			}
 		})
+	}
+}
+
+// Its callers have seen both other regions hand the store on, as they do whenever a leadership goes home.
+func TestABusyStoreIsServedWithinThreeSecondsByARegionThatHasLedItBefore(t *testing.T) {
+	t.Parallel()
+	const rate = 400
+	for seed := range 6 {
+		c, store := newContinent(t, uint64(seed), 3), seed%3
+		id, home := c.RangeOf(fmt.Sprint(store)).ID, c.home(store)
+		for _, next := range []*cluster.Machine{c.home(store + 1), c.home(store + 2), home} {
+			leader, _ := c.Leader(id)
+			c.After(300*time.Millisecond, func() { leader.Do(func(m *core.Member) { m.Host.Transfer(id, next.ID) }) })
+			c.tradeIn([]int{store}, rate, time.Second, command.StockAdd, command.StockGet)
+		}
+		c.After(time.Second, func() { c.Cut(func(_, to *cluster.Machine) bool { return to == home }) })
+		took := c.tradeIn([]int{store}, rate, 6*time.Second, command.StockAdd, command.StockGet)[store]
+		if slowest := took[len(took)-1]; slowest > 3*time.Second {
+			t.Errorf("with seed %d, a command took %v", seed, slowest)
+		}
 	}
 }
 
