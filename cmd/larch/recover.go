@@ -80,7 +80,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			return true
 		},
 	}
-	if c.Certs.config != nil && !c.KeepTokens {
+	if !c.KeepTokens {
 		run.Revoke = revoked
 	}
 	switch {

@@ -13,4 +13,7 @@ A separate cluster that is made with `--new-cluster` keeps its tokens, as before
 
 **Tests.** `TestARevocationOutlastsTheLossOfAMajority`, `TestRecoverKeepsTokensOnTheOperatorsWord`.
 
+**It came back.** The command revoked tokens only if it was given `--certs`, so nodes that ran without TLS for the recovery kept theirs. An independent review of the manual found that.
+It now revokes them in any cluster. We tried to say so only if there were any, but a plan that is shown before the nodes freeze has no tokens to count. The test is `TestRecoverRevokesTokensThoughTheNodesRunWithoutTLS`.
+
 **Cost.** Without that flag, clients are locked out after such a recovery until they have new tokens.

@@ -391,6 +391,20 @@ func TestRecoverKeepsTokensOnTheOperatorsWord(t *testing.T) {
 	c.awaitAnswer(kept, "+OK")
 }
 
+// Tokens count again as soon as the nodes are given certificates.
+func TestRecoverRevokesTokensThoughTheNodesRunWithoutTLS(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.verb("token create stolen --role admin").prints()
+	c.verb("verify").prints()
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	c.verb("recover --yes " + briefSilence).prints("Recovered")
+	if list := c.verb("token list").prints().stdout; strings.Contains(list, "stolen") {
+		t.Errorf("the token is still valid:\n%s", list)
+	}
+}
+
 // acceptance returns an error if a token is accepted, once the second node has come to a decision about it.
 func (c secureCluster) acceptance(token string) (accepted error) {
 	eventually(c.t, func() error {
