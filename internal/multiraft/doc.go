@@ -4,6 +4,7 @@
 //   - replica is one range's Raft, with no goroutine, clock or disk of its own.
 //   - readindex confirms reads in batches, and snapshot moves a range's state.
 //   - admission refuses what the node cannot serve in time.
+//   - stall finds out whether the disk has stalled.
 //   - dormant reads and founds replicas while none is running, for larch recover.
 //
 // A write is applied, and then answered, only once a majority has it on disk. No worker that steps a group waits for a

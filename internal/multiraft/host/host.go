@@ -21,6 +21,7 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/multiraft/snapshot"
+	"github.com/larchkv/larch/internal/multiraft/stall"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -201,6 +202,7 @@ type Host struct {
 	disk       diskSpace
 	history    historyBudget
 	memory     memory
+	stalls     *stall.Detector
 	health     localHealth
 	neighbours neighbourChanges
 
@@ -314,6 +316,7 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 	h.leaderships.host = h
 	h.leaderships.warmer.start(h)
 	h.disk.host, h.health.host, h.history.host = h, h, h
+	h.stalls = stall.New(stall.Config{Store: cfg.Store, Liveness: cfg.Liveness, Space: h.disk.get, QueueDelay: h.admission.Delay})
 	h.chores = h.newChores()
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1))}
 	h.readIndex = readindex.New(readindex.Config{

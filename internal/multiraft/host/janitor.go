@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/multiraft/stall"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
@@ -45,7 +46,7 @@ func (j *janitor) start(h *Host) {
 	j.host, j.flushedAt, j.flushedHead, j.watchedAt = h, rt.Now(), h.cfg.Store.Log.Head(), rt.Now()
 	pass := sched.NewSerial(rt.Pool("janitor", 1), j.pass)
 	pass.Wake()
-	sched.Every(rt, healthPeriod, h.health.look)
+	sched.Every(rt, stall.Period, h.health.look)
 	sched.Every(rt, janitorPeriod, func() {
 		// These must not wait behind a pass that is itself waiting for the disk.
 		j.watchNeighbours()

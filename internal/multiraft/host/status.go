@@ -132,7 +132,7 @@ func (h *Host) Stats() Stats {
 	diskReads, _ := h.cfg.Store.State.DiskReads()
 	own := h.Health()
 	return Stats{
-		State: own, Overdue: own.Stalled || h.cfg.Store.Log.Stuck() > stallLimit,
+		State: own, Overdue: own.Stalled || h.stalls.SyncOverdue(),
 		ApplyBehind: behind || full, LogBehind: h.janitor.logOverBudget.Load() || h.logBacklogged(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(), Shedding: h.admission.Shedding(),
