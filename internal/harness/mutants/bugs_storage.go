@@ -42,14 +42,14 @@ var _ = register([]bug{
 	{name: "split-begins-without-room-to-end", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/policy.go", "if familyGrowth[family] <= left {", "if true {"},
 	}},
-	{name: "no-room-kept-to-compact", unit: "multiraft/host", edits: []edit{
+	{name: "no-room-kept-to-compact", unit: "multiraft/diskspace", edits: []edit{
 		{"storage/datadir/space.go", "space.Journal+", ""},
 	}},
 	{name: "full-follower-offered-no-snapshot", unit: "harness/sim", edits: []edit{
 		{"multiraft/replica/leadership.go", "if f.backoff.wait == maxFullBackoff {", "if false {"},
 	}},
 	{name: "full-follower-rebuilt-for-nothing", unit: "harness/sim", edits: []edit{
-		{"multiraft/host/vacancy.go", "s.RoomFor(datadir.Following)", "s.RoomFor(datadir.Recording)"},
+		{"multiraft/diskspace/vacancy.go", "s.RoomFor(datadir.Following)", "s.RoomFor(datadir.Recording)"},
 	}},
 	{name: "rows-in-one-file", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/output.go", "err = o.endFile()", "_ = o.endFile"},
@@ -57,14 +57,14 @@ var _ = register([]bug{
 	{name: "pass-drops-needed-deletions", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/pass.go", "return anyHas(m.older, key)", "return false, nil"},
 	}},
-	{name: "overwrites-begin-no-pass", unit: "multiraft/host", edits: []edit{
+	{name: "overwrites-begin-no-pass", unit: "multiraft/diskspace", edits: []edit{
 		{"storage/statedb/policy.go", "if r.outgrown(t, quota) {", "if false {"},
 	}},
-	{name: "merge-makes-disk-full", unit: "multiraft/host", edits: []edit{
-		{"multiraft/host/disk.go", "if !s.full.Load() { // merges", "if false { // merges"},
+	{name: "merge-makes-disk-full", unit: "multiraft/diskspace", edits: []edit{
+		{"multiraft/diskspace/diskspace.go", "if !s.full.Load() { // merges", "if false { // merges"},
 	}},
-	{name: "aside-takes-room-to-rebuild", unit: "multiraft/host", edits: []edit{
-		{"multiraft/host/disk.go", "bytes+s.stateBytes-state <=", "bytes <="},
+	{name: "aside-takes-room-to-rebuild", unit: "multiraft/diskspace", edits: []edit{
+		{"multiraft/diskspace/diskspace.go", "bytes+s.stateBytes-state <=", "bytes <="},
 	}},
 	{name: "unwritten-page-charged", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/output.go", "o.writer.Drainable()", "o.writer.Buffered()"},
@@ -82,6 +82,6 @@ var _ = register([]bug{
 		{"storage/statedb/flushes.go", "if !f.failing.Load() {", "if true {"},
 	}},
 	{name: "full-disk-stops-the-clock", edits: []edit{
-		{"multiraft/host/disk.go", "!entry.TellsOnlyTime(e)", "true || entry.TellsOnlyTime(e)"},
+		{"multiraft/diskspace/diskspace.go", "!entry.TellsOnlyTime(e)", "true || entry.TellsOnlyTime(e)"},
 	}},
 })

@@ -15,7 +15,7 @@ var _ = register([]bug{
 		{"multiraft/host/vacancy.go", "committed < othersHave", "committed > 0"},
 	}},
 	{name: "vacancy-keeps-no-room", unit: "harness/sim", edits: []edit{
-		{"multiraft/host/vacancy.go", "return v.bytes + v.bytes/8", "return 0"},
+		{"multiraft/diskspace/vacancy.go", "return v.bytes + v.bytes/8", "return 0"},
 	}},
 	{name: "bar-is-not-stored", unit: "harness/sim", edits: []edit{
 		{"statemachine/apply/bar.go", "m.dedup.PutUntil(m.nameToken(call), barRecord, call.Stamp)", ""},
@@ -23,7 +23,7 @@ var _ = register([]bug{
 	{name: "bars-take-room-for-sales", unit: "harness/sim", edits: []edit{
 		{"multiraft/replica/proposer.go", "p.roomForBars = !low", "p.roomForBars = true"},
 	}},
-	{name: "ballast-ignores-journal", unit: "multiraft/host", edits: []edit{
+	{name: "ballast-ignores-journal", unit: "multiraft/diskspace", edits: []edit{
 		{"storage/datadir/ballast.go", "s.ballastFor(space, s.State.JournalBytes())", "s.ballastFor(space, 0)"},
 	}},
 })

@@ -16,7 +16,7 @@ type appendPressure struct {
 
 func (h *Host) appendPressure() appendPressure {
 	behind, full := h.backlogged()
-	storeStalled := h.writeStalled() && !h.disk.isFull()
+	storeStalled := h.writeStalled() && !h.disk.IsFull()
 	return appendPressure{full || storeStalled || h.logBacklogged(), behind, h.janitor.logOverBudget.Load()}
 }
 
@@ -31,7 +31,7 @@ func (p appendPressure) drops(g *group) bool {
 // limit. Nobody waits for that follower, so long as the other members make a majority.
 func (h *Host) shouldPutOff(d *keyspace.Descriptor, m *replica.Message) bool {
 	committed := m.Raft.GetIndex()+uint64(len(m.Raft.Entries)) <= m.Raft.GetCommit()
-	return committed && h.cfg.Store.State.CompactionBehind() && !h.disk.isFull() && h.othersSuffice(d)
+	return committed && h.cfg.Store.State.CompactionBehind() && !h.disk.IsFull() && h.othersSuffice(d)
 }
 
 func (h *Host) othersSuffice(d *keyspace.Descriptor) bool {

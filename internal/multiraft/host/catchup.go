@@ -24,7 +24,7 @@ func (g *group) CatchUp(m replica.Message, fetch *raftlog.Fetch, pacedBytes int)
 			return
 		}
 		m.Raft.Entries = entries
-		c.host.disk.loan.entriesSent()
+		c.host.disk.Loan.EntriesSent()
 		// The replica must hear of this before it can hear the answer.
 		g.do(func(r *replica.Replica) {
 			if r == sender {

@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/multiraft/diskspace"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -34,7 +35,7 @@ func TestALeaderKeepsNoEntriesThatItHasSentToCatchUp(t *testing.T) {
 	if err != nil || log.Start(func(uint64) {}) != nil {
 		t.Fatal("cannot start a log:", err)
 	}
-	h := &Host{cfg: Config{Runtime: rt, Network: network, Fence: fence.New(fence.Config{Runtime: rt})}}
+	h := &Host{cfg: Config{Runtime: rt, Network: network, Fence: fence.New(fence.Config{Runtime: rt})}, disk: new(diskspace.Budget)}
 	h.cfg.ChoreBytesPerSec, h.cfg.CPUTime = 64<<20, func() time.Duration { return 0 }
 	h.chores, h.catchUp = h.newChores(), catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1))}
 	neverStepped := &group{host: h, stepper: sched.NewSerial(rt.Pool("step", 1), func() {})}

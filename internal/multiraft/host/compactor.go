@@ -43,7 +43,7 @@ func (c *compactor) Submit(step sched.Task) {
 
 // pass is the compactor's part of the janitor's.
 func (c *compactor) pass() {
-	c.host.cfg.Store.State.SetPolicy(c.host.disk.policy())
+	c.host.cfg.Store.State.SetPolicy(c.host.disk.Policy())
 	c.wake()
 	c.reclaim()
 }
@@ -68,9 +68,9 @@ func (c *compactor) step(running *statedb.Compaction) *statedb.Compaction {
 	case err != nil:
 		c.putOff("compact", err)
 		return nil // until the next pass
-	case h.disk.reclaiming.Load():
+	case h.disk.Reclaiming():
 		h.flusher.soon(c.reclaim)
-	case h.disk.tight(): // the inputs take their space until the next flush
+	case h.disk.Tight(): // the inputs take their space until the next flush
 		h.flusher.shortly(c.reclaim)
 	default:
 		h.flusher.eventually(c.reclaim)

@@ -35,5 +35,5 @@
 //	operations     admin, for splits and changes of members; verify, upgrade, excuses; image, for backups
 //	leaderships    leaderships, which counts and transfers them; warmer, for their files
 //	housekeeping   janitor, flusher, compactor, marks, neighbours
-//	resources      memory, disk, logloan, history, health; chores, for the work that takes what callers leave
+//	resources      memory, history, health; chores, for the work that takes what callers leave
 package host

@@ -50,7 +50,7 @@ func (h *Host) receiveRound(node keyspace.NodeID, message []byte) error {
 
 // findGroups finds none for an entry that deliver might drop for want of space or memory.
 func (f *following) findGroups(h *Host) {
-	pressure, diskFull := h.appendPressure(), h.disk.isFull()
+	pressure, diskFull := h.appendPressure(), h.disk.IsFull()
 	for i := range f.entries {
 		g := h.ranges.group(f.entries[i].Range)
 		if g == nil || diskFull || pressure.drops(g) {

@@ -15,8 +15,8 @@ const transferPeriod = 500 * time.Millisecond
 // Health returns the node's opinion of itself. It is cheap.
 func (h *Host) Health() health.State {
 	s := health.State{Slow: h.cfg.Slow(), Starved: h.cfg.Liveness.Starved()}
-	s.Leaving, s.Stalled, s.Full = h.leaderships.leaving.Load(), h.stalls.Stalled(), h.disk.isFull()
-	s.ReserveLow, s.ReserveExhausted = h.disk.lacksRoomFor(datadir.Recording), h.disk.exhausted()
+	s.Leaving, s.Stalled, s.Full = h.leaderships.leaving.Load(), h.stalls.Stalled(), h.disk.IsFull()
+	s.ReserveLow, s.ReserveExhausted = h.disk.LacksRoomFor(datadir.Recording), h.disk.Exhausted()
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
 	s.SlowSync = h.stalls.SlowSync()
 	s.HistoryRoom = time.Duration(h.history.room.Load())

@@ -67,7 +67,7 @@ func (b *historyBudget) isFlooded() bool {
 func (b *historyBudget) review() {
 	h := b.host
 	now, space, room := h.cfg.Clock.Now(), h.cfg.Store.State.HistorySpace(), time.Duration(0)
-	if disk := h.disk.latest.Load(); disk != nil {
+	if disk := h.disk.Latest(); disk != nil {
 		if budget := historyBudgetBytes(disk, space.Bytes); budget == 0 {
 			room = noRoom
 		} else if space.Bytes > budget {

@@ -18,6 +18,7 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/admission"
+	"github.com/larchkv/larch/internal/multiraft/diskspace"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/multiraft/snapshot"
@@ -101,7 +102,7 @@ type Tuning struct {
 	NearsMemoryLimit func() bool
 
 	TrimEntries        uint64        // a range is due for trimming after this many
-	LogBytes           int64         // beyond this, the log is trimmed whoever needs it; but see logLoan
+	LogBytes           int64         // beyond this, the log is trimmed whoever needs it; but see diskspace.LogLoan
 	FollowerPatience   time.Duration // how long entries are kept for an absent follower
 	BusyRate           int           // commands a second from which the node works in rounds
 	ApplyBytes         int64         // of one range's entries, dispatched to an apply worker and not yet applied
@@ -199,7 +200,7 @@ type Host struct {
 	janitor    janitor   // runs the periodic chores
 	marker     marker    // lets ranges forget old ids
 	merger     merger    // leads the merges of neighbouring ranges
-	disk       diskSpace
+	disk       *diskspace.Budget
 	history    historyBudget
 	memory     memory
 	stalls     *stall.Detector
@@ -311,12 +312,16 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 	h.applyQueue.host, h.comparisons.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h
 	h.excuses.load()
+	h.disk = diskspace.New(diskspace.Config{
+		Store: cfg.Store, Runtime: rt, Logger: cfg.Logger, CheckPeriod: janitorPeriod, UnsavedBytes: h.unsavedBytes,
+		LogBytes: cfg.LogBytes, TreeBytes: cfg.TreeBytes, JournalBytes: cfg.JournalBytes, MergeBytes: cfg.MergeBytes,
+	})
 	h.flusher.start(h)
 	h.compactor.start(h)
 	h.leaderships.host = h
 	h.leaderships.warmer.start(h)
-	h.disk.host, h.health.host, h.history.host = h, h, h
-	h.stalls = stall.New(stall.Config{Store: cfg.Store, Liveness: cfg.Liveness, Space: h.disk.get, QueueDelay: h.admission.Delay})
+	h.health.host, h.history.host = h, h
+	h.stalls = stall.New(stall.Config{Store: cfg.Store, Liveness: cfg.Liveness, Space: h.disk.Space, QueueDelay: h.admission.Delay})
 	h.chores = h.newChores()
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1))}
 	h.readIndex = readindex.New(readindex.Config{

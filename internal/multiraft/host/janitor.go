@@ -74,7 +74,7 @@ func (j *janitor) watchNeighbours() {
 }
 
 func (j *janitor) pass() {
-	budget := j.host.disk.check()
+	budget := j.host.disk.Check()
 	resting := j.mayRest()
 	j.resting.Store(resting)
 	if !resting {
@@ -98,11 +98,11 @@ func (j *janitor) keepLogWithin(budget int64) {
 	h, log := j.host, j.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	overBudget := log.Bytes() > budget
-	j.logOverBudget.Store(log.Bytes() > h.disk.loan.logLimit(h.cfg.LogBytes)+h.cfg.LogBytes)
+	j.logOverBudget.Store(log.Bytes() > h.disk.Loan.LogLimit(h.cfg.LogBytes)+h.cfg.LogBytes)
 
 	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
 	stride := max(2, log.Segments(budget/16))
-	fillsDisk := h.disk.full.Load() && head > log.Tail()+1 // writes may be refused for want of these segments
+	fillsDisk := h.disk.WasFull() && head > log.Tail()+1 // writes may be refused for want of these segments
 	routine := now >= j.flushedAt+h.cfg.FlushPeriod || head >= j.flushedHead+stride
 	hastened := overBudget && now >= j.flushedAt+h.cfg.SavePeriod/2
 	if fillsDisk || routine || hastened {
@@ -114,7 +114,7 @@ func (j *janitor) keepLogWithin(budget int64) {
 	}
 	if flushes := h.flusher.flushes.Load(); overBudget && head > log.Tail() {
 		j.vacate(head-min(head, log.Segments(budget*3/4)), replica.KeepForLive)
-		if utmost := max(budget, h.disk.utmostLogBytes()); log.Bytes() > utmost {
+		if utmost := max(budget, h.disk.UtmostLogBytes()); log.Bytes() > utmost {
 			j.vacate(head-min(head, log.Segments(utmost*3/4)), replica.KeepForNone)
 		}
 	} else if flushes != j.vacatedAt && head >= log.Tail()+stride {
@@ -131,7 +131,7 @@ func (j *janitor) mayRest() bool {
 		commands: h.counts.commands(), replicas: h.ranges.size(), leaders: h.leaderships.count.Load(),
 		stateMiB: h.cfg.Store.State.Bytes() >> 20, head: h.cfg.Store.Log.Head(),
 	}
-	active := j.activity != before || j.syncs > syncsBefore+routineSyncs || h.disk.tight()
+	active := j.activity != before || j.syncs > syncsBefore+routineSyncs || h.disk.Tight()
 	return !j.lull.Due(h.cfg.Runtime.Now(), active, j.activity.replicas)
 }
 

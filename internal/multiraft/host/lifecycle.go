@@ -197,7 +197,7 @@ func (g *group) keepAside(view *statedb.View, why string) {
 		return
 	}
 	defer view.Close()
-	path, err := g.host.disk.keepAside(fmt.Sprintf("r%d-replica%d-at%d.state", g.id, g.self, view.Meta.Applied.Index), g.applier.size(), view.Dump)
+	path, err := g.host.disk.KeepAside(fmt.Sprintf("r%d-replica%d-at%d.state", g.id, g.self, view.Meta.Applied.Index), g.applier.size(), view.Dump)
 	g.host.cfg.Logger.Error(why, "range", g.id, "kept", path, "error", err)
 }
 

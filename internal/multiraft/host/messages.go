@@ -81,7 +81,7 @@ func (h *Host) deliver(m *replica.Message) {
 	}
 	weight := raftlog.Weight(m.Raft.GetEntries())
 	desc := g.desc.Load()
-	if weight > 0 && (h.appendPressure().drops(g) || h.shouldPutOff(desc, m) || h.disk.declines(desc, m)) {
+	if weight > 0 && (h.appendPressure().drops(g) || h.shouldPutOff(desc, m) || h.disk.Declines(desc, m)) {
 		return
 	}
 	g.mu.Lock()
@@ -108,7 +108,7 @@ func (h *Host) deliverToMissing(m *replica.Message, g *group) {
 		return
 	}
 	missing := m.Reply(replica.Missing) // once m is kept, a replica may take it and use its memory again
-	if h.disk.vacancy.isFor(m.Range) {
+	if h.disk.Vacancy.IsFor(m.Range) {
 		missing.Number = 1
 	}
 	if g == nil {

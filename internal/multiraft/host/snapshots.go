@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/diskspace"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/multiraft/snapshot"
 	"github.com/larchkv/larch/internal/statemachine/apply"
@@ -16,12 +17,12 @@ import (
 
 // SendSnapshot implements replica.Host.
 func (g *group) SendSnapshot(to keyspace.Member, needlessFrom uint64) {
-	sender, loan, captured := g.replica, &g.host.disk.loan, false
+	sender, loan, captured := g.replica, &g.host.disk.Loan, false
 	g.host.snapshots.Send(snapshot.Transfer{
 		Range: g.desc.Load(), To: to,
 		Capture: func(use func(*statedb.View)) {
 			captured = true
-			loan.snapshotBegan()
+			loan.SnapshotBegan()
 			g.applier.view(use)
 		},
 		Size: snapshot.Size{
@@ -30,7 +31,7 @@ func (g *group) SendSnapshot(to keyspace.Member, needlessFrom uint64) {
 		},
 		Done: func(outcome snapshot.Outcome) {
 			if captured {
-				loan.snapshotEnded()
+				loan.SnapshotEnded()
 			}
 			if outcome == snapshot.Installed {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
@@ -107,7 +108,7 @@ func (r *snapshotReceiver) Reserve(
 	}
 	switch h.ranges.reserve(in, fits) {
 	case reserved:
-		h.disk.vacancy.keepUntil(d.ID, unlimited)
+		h.disk.Vacancy.Hold(d.ID)
 		return in, snapshot.Installed
 	case notNow:
 		if lacksRoom && in.group != nil {
@@ -132,17 +133,20 @@ func (r *snapshotReceiver) Reserve(
 
 // claim sets aside so many bytes of the disk as the snapshot's room, which is nil if there are too few.
 func (in *incomingSnapshot) claim(bytes int64) {
-	if in.hasLog {
-		in.room = in.host.disk.claimForOrphan(bytes)
-	} else {
-		in.room = in.host.disk.claim(bytes, in.group)
+	switch disk, g := in.host.disk, in.group; {
+	case in.hasLog:
+		in.room = disk.ClaimForOrphan(bytes)
+	case g == nil:
+		in.room = disk.Claim(bytes, nil)
+	default:
+		in.room = disk.Claim(bytes, &diskspace.Replaced{Bytes: g.applier.packedSize(), IsNeededVoter: g.isNeededVoter()})
 	}
 }
 
 // Cancel implements snapshot.Reservation.
 func (in *incomingSnapshot) Cancel() {
 	in.room.Release()
-	in.host.disk.vacancy.keepUntil(in.desc.ID, in.host.cfg.Runtime.Now()+vacancyTime)
+	in.host.disk.Vacancy.Renew(in.desc.ID, in.host.cfg.Runtime.Now())
 	in.host.ranges.cancel(in)
 }
 
@@ -158,7 +162,7 @@ func (in *incomingSnapshot) Install(st *statedb.Staging, done func(snapshot.Outc
 	finish := func(outcome snapshot.Outcome) {
 		in.Cancel()
 		if outcome == snapshot.Installed {
-			h.disk.vacancy.keepUntil(in.desc.ID, 0)
+			h.disk.Vacancy.End(in.desc.ID)
 			h.cfg.Observer.Event(observe.SnapshotInstalled, in.desc.ID)
 		}
 		done(outcome)

@@ -127,7 +127,7 @@ type Stats struct {
 
 // Stats describes the host as a whole. It is cheap.
 func (h *Host) Stats() Stats {
-	disk := h.disk.get()
+	disk := h.disk.Space()
 	behind, full := h.backlogged()
 	diskReads, _ := h.cfg.Store.State.DiskReads()
 	own := h.Health()

@@ -15,7 +15,7 @@ func (h *Host) IndexBytes() int64 { return h.cfg.Store.State.IndexBytes() }
 
 // RoomBytes returns how much more can be stored before the disk counts as full. It is huge if that is not known.
 func (h *Host) RoomBytes() int64 {
-	space := h.disk.latest.Load()
+	space := h.disk.Latest()
 	if space == nil {
 		return math.MaxInt64
 	}

@@ -1,4 +1,4 @@
-package host
+package diskspace
 
 import (
 	"crypto/rand"
@@ -21,28 +21,27 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// hostOn returns as much of a host as judges its disk.
-func hostOn(t *testing.T, fs vfs.FS, space datadir.Space) *Host {
+// budgetOn returns a Budget that has measured that space.
+func budgetOn(t *testing.T, fs vfs.FS, space datadir.Space) *Budget {
 	state, err := statedb.Open(statedb.Config{FS: fs, Dir: "state", Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { state.Close() })
-	h := &Host{cfg: Config{Store: &datadir.Store{State: state}}}
-	h.disk.host = h
-	h.disk.latest.Store(&space)
-	state.SetPolicy(h.disk.policy())
-	return h
+	b := New(Config{Store: &datadir.Store{State: state}})
+	b.latest.Store(&space)
+	state.SetPolicy(b.Policy())
+	return b
 }
 
 func TestSnapshotsLeaveHalfOfTheReserve(t *testing.T) {
-	h := hostOn(t, vfs.NewMem(), datadir.Space{Free: 150, Reserve: 100, Floor: 10})
-	first := h.disk.claim(60, nil)
-	if first == nil || h.disk.claim(60, nil) != nil {
+	b := budgetOn(t, vfs.NewMem(), datadir.Space{Free: 150, Reserve: 100, Floor: 10})
+	first := b.Claim(60, nil)
+	if first == nil || b.Claim(60, nil) != nil {
 		t.Fatal("one snapshot of 60 bytes should fit, and two should not")
 	}
 	first.Release()
-	if h.disk.claim(101, nil) != nil || h.disk.claim(100, nil) == nil {
+	if b.Claim(101, nil) != nil || b.Claim(100, nil) == nil {
 		t.Error("the largest snapshot should be of 100 bytes")
 	}
 }
@@ -83,11 +82,11 @@ func (fs *measuredFS) Remove(name string) error {
 
 func (fs *measuredFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return fs.DiskUsage, nil }
 
-func measuredHost(t *testing.T, total, free uint64) (*Host, *measuredFS) {
-	return measuredHostIn(t, world.New(1, nil), total, free)
+func measuredBudget(t *testing.T, total, free uint64) (*Budget, *measuredFS) {
+	return measuredBudgetIn(t, world.New(1, nil), total, free)
 }
 
-func measuredHostIn(t *testing.T, w *world.World, total, free uint64) (*Host, *measuredFS) {
+func measuredBudgetIn(t *testing.T, w *world.World, total, free uint64) (*Budget, *measuredFS) {
 	fs := &measuredFS{FS: vfs.NewMem(), DiskUsage: vfs.DiskUsage{TotalBytes: total, AvailBytes: free}}
 	logger := slog.New(slog.DiscardHandler)
 	store, err := datadir.Open(datadir.Config{
@@ -98,15 +97,13 @@ func measuredHostIn(t *testing.T, w *world.World, total, free uint64) (*Host, *m
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	h := &Host{cfg: Config{Store: store, Logger: logger}, ranges: new(registry)}
-	h.disk.host = h
-	return h, fs
+	return New(Config{Store: store, Logger: logger, UnsavedBytes: func() int64 { return 0 }}), fs
 }
 
 func TestADiskIsFullWhileItsJournalCanStillBeCompacted(t *testing.T) {
 	const rangeBytes, diskBytes = 1 << 20, 4 << 20
-	h, fs := measuredHost(t, diskBytes, diskBytes-rangeBytes)
-	store := h.cfg.Store
+	b, fs := measuredBudget(t, diskBytes, diskBytes-rangeBytes)
+	store := b.cfg.Store
 	meta := statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
 	if err := store.State.Stage(meta).Install(); err != nil {
 		t.Fatal(err)
@@ -117,32 +114,32 @@ func TestADiskIsFullWhileItsJournalCanStillBeCompacted(t *testing.T) {
 	if err := errors.Join(store.State.Range(2).Save(&meta), store.State.Flush()); err != nil {
 		t.Fatal(err)
 	}
-	if h.disk.check(); h.disk.isFull() {
+	if b.Check(); b.IsFull() {
 		t.Fatal("full, with three quarters free")
 	}
 	write := replica.Message{Raft: &pb.Message{Entries: []*pb.Entry{{Data: row}}}}
-	for !h.disk.declines(meta.Range, &write) {
+	for !b.Declines(meta.Range, &write) {
 		fs.AvailBytes -= 4 << 10
-		h.disk.check()
+		b.Check()
 	}
-	if quota := h.disk.policy().QuotaBytes; quota < rangeBytes-8<<10 {
+	if quota := b.Policy().QuotaBytes; quota < rangeBytes-8<<10 {
 		t.Errorf("it took entries until compactions had only %d bytes", quota)
 	}
 }
 
 func TestOverwritesNeverFillADiskThatHasRoomForTheirRows(t *testing.T) {
 	const rows, rowBytes, diskBytes = 512, 4 << 10, 5 << 20
-	h, fs := measuredHost(t, diskBytes, diskBytes)
-	state, err := statedb.Open(statedb.Config{FS: vfs.NewMem(), Dir: "state", Logger: h.cfg.Logger, FileBytes: 64 << 10})
-	if err := errors.Join(err, h.cfg.Store.State.Close()); err != nil {
+	b, fs := measuredBudget(t, diskBytes, diskBytes)
+	state, err := statedb.Open(statedb.Config{FS: vfs.NewMem(), Dir: "state", Logger: b.cfg.Logger, FileBytes: 64 << 10})
+	if err := errors.Join(err, b.cfg.Store.State.Close()); err != nil {
 		t.Fatal(err)
 	}
-	h.cfg.Store.State, h.cfg.TreeBytes = state, 1
+	b.cfg.Store.State, b.cfg.TreeBytes = state, 1
 	meta := statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
 	err = state.Stage(meta).Install()
 	measure := func(i int) {
 		fs.AvailBytes = uint64(diskBytes - state.Bytes())
-		if h.disk.check(); h.disk.isFull() || err != nil {
+		if b.Check(); b.IsFull() || err != nil {
 			t.Fatalf("after %d writes, %d bytes of rows leave only %d free (%v)", i, rows*rowBytes, fs.AvailBytes, err)
 		}
 	}
@@ -154,7 +151,7 @@ func TestOverwritesNeverFillADiskThatHasRoomForTheirRows(t *testing.T) {
 			continue
 		}
 		err = state.Range(2).Save(&meta)
-		state.SetPolicy(h.disk.policy())
+		state.SetPolicy(b.Policy())
 		for c := state.NextCompaction(); c != nil && err == nil; c = state.NextCompaction() {
 			for ended := false; !ended; {
 				ended, err = c.Step()
@@ -168,8 +165,8 @@ func TestOverwritesNeverFillADiskThatHasRoomForTheirRows(t *testing.T) {
 
 func TestCopiesThatAreKeptAsideLeaveRoomToRebuildTheirReplicas(t *testing.T) {
 	const ranges, rangeBytes, diskBytes = 10, 100 << 10, 2 << 20
-	h, fs := measuredHost(t, diskBytes, diskBytes)
-	state, row := h.cfg.Store.State, make([]byte, rangeBytes)
+	b, fs := measuredBudget(t, diskBytes, diskBytes)
+	state, row := b.cfg.Store.State, make([]byte, rangeBytes)
 	must := func(errs ...error) {
 		if err := errors.Join(errs...); err != nil {
 			t.Fatal(err)
@@ -189,48 +186,48 @@ func TestCopiesThatAreKeptAsideLeaveRoomToRebuildTheirReplicas(t *testing.T) {
 	for id := range keyspace.RangeID(ranges) {
 		must(state.Flush(), state.Sweep())
 		fs.AvailBytes = uint64(diskBytes - state.Bytes() - kept*rangeBytes)
-		h.disk.check()
-		state.SetPolicy(h.disk.policy())
-		if _, err := h.disk.keepAside(fmt.Sprint(id), rangeBytes, func(w io.Writer) error { _, err := w.Write(row); return err }); err == nil {
+		b.Check()
+		state.SetPolicy(b.Policy())
+		if _, err := b.KeepAside(fmt.Sprint(id), rangeBytes, func(w io.Writer) error { _, err := w.Write(row); return err }); err == nil {
 			kept++
 		}
 		must(state.Range(id).Erase(1))
 	}
-	if free := diskBytes - (ranges+kept)*rangeBytes; kept < ranges/2 || free < h.disk.get().Reserve {
+	if free := diskBytes - (ranges+kept)*rangeBytes; kept < ranges/2 || free < b.Space().Reserve {
 		t.Errorf("%d copies were kept, which leave %d bytes once all is rebuilt", kept, free)
 	}
 	// One that is far larger than it seemed stops at the quota.
-	_, err := h.disk.keepAside("large", 0, func(w io.Writer) error { _, err := w.Write(make([]byte, diskBytes)); return err })
+	_, err := b.KeepAside("large", 0, func(w io.Writer) error { _, err := w.Write(make([]byte, diskBytes)); return err })
 	if files, _ := fs.List("/data/aside"); err == nil || int64(len(files)) != kept {
 		t.Errorf("it ends with %v, and leaves %v", err, files)
 	}
 }
 
 func TestDeletesStopWhileThereIsRoomToCompactThem(t *testing.T) {
-	h, fs := measuredHost(t, 1<<20, 1<<20)
-	state, meta := h.cfg.Store.State, statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
+	b, fs := measuredBudget(t, 1<<20, 1<<20)
+	state, meta := b.cfg.Store.State, statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
 	deletes := replica.Message{Needed: health.NoReserve, Raft: &pb.Message{Entries: []*pb.Entry{{Data: make([]byte, 400)}}}}
-	for h.disk.check(); !h.disk.exhausted(); h.disk.check() {
+	for b.Check(); !b.Exhausted(); b.Check() {
 		fs.AvailBytes -= 256
 	}
-	now := h.disk.get()
-	if quota := h.disk.policy().QuotaBytes; quota < now.Floor-256 || h.disk.declines(meta.Range, &deletes) {
+	now := b.Space()
+	if quota := b.Policy().QuotaBytes; quota < now.Floor-256 || b.Declines(meta.Range, &deletes) {
 		t.Fatalf("they stop at a quota of %d, or those under way are declined", quota)
 	}
 
 	// Nor may their deletions and ids take that room, by leaving the journal.
-	h.cfg.TreeBytes = 1
+	b.cfg.TreeBytes = 1
 	err := state.Stage(meta).Install()
 	state.Range(2).Put(statedb.Rows, make([]byte, 400), []byte("row"))
 	if err := errors.Join(err, state.Range(2).Save(&meta), state.Flush()); err != nil {
 		t.Fatal(err)
 	}
-	if state.SetPolicy(h.disk.policy()); state.NextCompaction() != nil {
+	if state.SetPolicy(b.Policy()); state.NextCompaction() != nil {
 		t.Fatal("a run leaves the journal")
 	}
 	fs.AvailBytes += uint64(now.Floor)
-	h.disk.check()
-	state.SetPolicy(h.disk.policy())
+	b.Check()
+	state.SetPolicy(b.Policy())
 	c := state.NextCompaction()
 	if c == nil {
 		t.Fatal("it stays there though there is room")
@@ -247,31 +244,31 @@ func TestAFullFollowerErasesItsStateOnlyIfItCanBeSentAgain(t *testing.T) {
 		old, new int64
 		erases   bool
 	}{{45, 33, true}, {115, 86, true}, {45, 15, false}, {115, 112, false}} {
-		if got := fitsOnlyInstead(space, c.new*mib, c.old*mib); got != c.erases {
+		if got := FitsOnlyInstead(space, c.new*mib, c.old*mib); got != c.erases {
 			t.Errorf("%+v: %v", c, got)
 		}
 		after := space
 		after.Free, after.Kept = space.Free+c.old*mib, c.new*mib
-		h := hostOn(t, vfs.NewMem(), after)
-		if h.disk.full.Store(true); c.erases && h.disk.claimForOrphan(c.new*mib) == nil {
+		b := budgetOn(t, vfs.NewMem(), after)
+		if b.full.Store(true); c.erases && b.ClaimForOrphan(c.new*mib) == nil {
 			t.Errorf("%+v: the snapshot is refused once the state has gone", c)
 		}
 	}
 }
 
 func TestAnExhaustedDiskCompactsHoweverLittleWasDeleted(t *testing.T) {
-	h, fs := measuredHost(t, 64<<20, 32<<20)
-	state, meta := h.cfg.Store.State, statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
+	b, fs := measuredBudget(t, 64<<20, 32<<20)
+	state, meta := b.cfg.Store.State, statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
 	err := state.Stage(meta).Install()
 	r := state.Range(2)
 	for i := range 100 {
 		r.Put(statedb.Rows, fmt.Append(nil, i), []byte("row"))
 	}
-	h.cfg.TreeBytes, err = 1, errors.Join(err, r.Save(&meta))
+	b.cfg.TreeBytes, err = 1, errors.Join(err, r.Save(&meta))
 	compacts := func(free int64) bool {
 		fs.AvailBytes = uint64(free)
-		h.disk.check()
-		state.SetPolicy(h.disk.policy())
+		b.Check()
+		state.SetPolicy(b.Policy())
 		c := state.NextCompaction()
 		for ended := c == nil; !ended && err == nil; {
 			ended, err = c.Step()
@@ -281,18 +278,18 @@ func TestAnExhaustedDiskCompactsHoweverLittleWasDeleted(t *testing.T) {
 	compacts(32 << 20) // into a file
 	r.Put(statedb.Rows, []byte("0"), nil)
 	r.Free(4)
-	h.cfg.TreeBytes, err = 1<<20, errors.Join(err, r.Save(&meta), state.Flush())
-	end := h.disk.get().Headroom(datadir.Freeing)
+	b.cfg.TreeBytes, err = 1<<20, errors.Join(err, r.Save(&meta), state.Flush())
+	end := b.Space().Headroom(datadir.Freeing)
 	if before, after := compacts(2*end), compacts(end-1); before || !after || err != nil {
 		t.Errorf("it compacts before its reserve is exhausted: %v; and after: %v (%v)", before, after, err)
 	}
 }
 
-// journalled returns a host whose journal is many times its floor, and has as much garbage.
-func journalled(t *testing.T) (*Host, *measuredFS) {
+// journalled returns a Budget whose journal is many times its floor, and has as much garbage.
+func journalled(t *testing.T) (*Budget, *measuredFS) {
 	const rowBytes = 256 << 10
-	h, fs := measuredHost(t, 64<<20, 32<<20)
-	state := h.cfg.Store.State
+	b, fs := measuredBudget(t, 64<<20, 32<<20)
+	state := b.cfg.Store.State
 	for id := range keyspace.RangeID(2) {
 		meta, row := statedb.Meta{Range: &keyspace.Descriptor{ID: id, Epoch: 1}}, make([]byte, rowBytes)
 		err := state.Stage(meta).Install()
@@ -305,66 +302,66 @@ func journalled(t *testing.T) (*Host, *measuredFS) {
 	if err := errors.Join(state.Range(0).Erase(0), state.Flush()); err != nil {
 		t.Fatal(err)
 	}
-	return h, fs
+	return b, fs
 }
 
 func TestDeletesStopWhileThereIsRoomToCopyTheJournal(t *testing.T) {
-	h, fs := journalled(t)
+	b, fs := journalled(t)
 	fs.AvailBytes = 1 << 20
-	for h.disk.check(); !h.disk.exhausted(); h.disk.check() {
+	for b.Check(); !b.Exhausted(); b.Check() {
 		fs.AvailBytes -= 1 << 10
 	}
-	if now := h.disk.get(); now.Free < now.Journal+now.Floor {
+	if now := b.Space(); now.Free < now.Journal+now.Floor {
 		t.Errorf("they stop with %d bytes free, beside a journal of %d", now.Free, now.Journal)
 	}
 	fs.AvailBytes /= 2
-	if h.disk.check(); h.disk.exhausted() {
+	if b.Check(); b.Exhausted() {
 		t.Error("once something else has taken that room, nothing can be deleted to bring it back")
 	}
 }
 
 func TestTheJournalIsCopiedInTheLastOfTheDisk(t *testing.T) {
-	h, fs := journalled(t)
-	h.disk.check()
-	now := h.disk.get()
+	b, fs := journalled(t)
+	b.Check()
+	now := b.Space()
 	fs.AvailBytes = uint64(now.Journal + now.Floor*7/4)
-	requireJournalCopied(t, h)
+	requireJournalCopied(t, b)
 }
 
 func TestAJournalThatIsLargerThanTheRoomLeftGivesSpaceBack(t *testing.T) {
 	for _, leftBytes := range []uint64{0, 128 << 10} { // by another program; the second is half of the journal
-		h, fs := journalled(t)
+		b, fs := journalled(t)
 		fs.ballastCounts = true
-		h.disk.check()
-		h.disk.check()
+		b.Check()
+		b.Check()
 		fs.AvailBytes = leftBytes
-		requireJournalCopied(t, h)
-		if h.disk.lacksRoomFor(datadir.Recording) {
+		requireJournalCopied(t, b)
+		if b.LacksRoomFor(datadir.Recording) {
 			t.Errorf("with %d bytes left, deletes are refused", leftBytes)
 		}
 	}
 }
 
 func TestTheBallastShrinksWithTheJournalOnceRoomIsShort(t *testing.T) {
-	h, fs := journalled(t)
+	b, fs := journalled(t)
 	fs.ballastCounts = true
-	h.disk.check()
-	h.disk.check()
+	b.Check()
+	b.Check()
 	before := fs.ballastBytes
-	if err := h.cfg.Store.State.Range(1).Erase(0); err != nil {
+	if err := b.cfg.Store.State.Range(1).Erase(0); err != nil {
 		t.Fatal(err)
 	}
-	fs.AvailBytes = uint64(h.disk.get().Reserve)
-	if h.disk.check(); fs.ballastBytes == 0 || fs.ballastBytes > before/8 {
+	fs.AvailBytes = uint64(b.Space().Reserve)
+	if b.Check(); fs.ballastBytes == 0 || fs.ballastBytes > before/8 {
 		t.Errorf("it has gone from %d bytes to %d", before, fs.ballastBytes)
 	}
 }
 
 // requireJournalCopied checks the disk, and waits for the journal to give back its garbage.
-func requireJournalCopied(t *testing.T, h *Host) {
-	h.disk.check()
-	state, now := h.cfg.Store.State, h.disk.get()
-	state.SetPolicy(h.disk.policy())
+func requireJournalCopied(t *testing.T, b *Budget) {
+	b.Check()
+	state, now := b.cfg.Store.State, b.Space()
+	state.SetPolicy(b.Policy())
 	if err := state.Reclaim(); err != nil {
 		t.Fatal(err)
 	}
@@ -379,9 +376,9 @@ func TestTheLogMakesNoSpareOutOfTheReserve(t *testing.T) {
 	segments := func(free uint64) int {
 		w := world.New(1, nil)
 		defer w.Close()
-		h, fs := measuredHostIn(t, w, 64<<20, free)
-		h.disk.check()
-		if err := h.cfg.Store.Log.Start(func(uint64) {}); err != nil {
+		b, fs := measuredBudgetIn(t, w, 64<<20, free)
+		b.Check()
+		if err := b.cfg.Store.Log.Start(func(uint64) {}); err != nil {
 			t.Fatal(err)
 		}
 		w.Run(time.Second)

@@ -1,17 +1,26 @@
-package host
+// Package diskspace shares out a node's disk as it fills, among the log, compactions, snapshots and copies that are kept
+// aside. datadir.Use ranks the uses.
+//
+// A full node transfers its leaderships, and goes on as a follower for as long as it
+// safely can. A range refuses writes only once no majority of it has space, and even then
+// takes those that free space or end a hold. Half of the reserve is kept for those.
+package diskspace
 
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/datadir"
@@ -19,15 +28,25 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// diskSpace is what a node does as its disk fills; datadir.Use has the rule.
-//
-// A full node transfers its leaderships, and goes on as a follower for as long as it
-// safely can. A range refuses writes only once no majority of it has space, and even then
-// takes those that free space or end a hold. Half of the reserve is kept for those.
-type diskSpace struct {
-	host    *Host
-	vacancy vacancy
-	loan    logLoan
+// Config is what a Budget needs.
+type Config struct {
+	Store   *datadir.Store
+	Runtime sched.Runtime
+	Logger  *slog.Logger
+	// CheckPeriod is how often Check is called.
+	CheckPeriod time.Duration
+	// UnsavedBytes returns about how much has been logged, and has yet to reach the store.
+	UnsavedBytes func() int64
+
+	LogBytes                            int64 // the log's usual budget; but see LogLoan
+	TreeBytes, JournalBytes, MergeBytes int64 // see statedb.Policy
+}
+
+// Budget is one node's account of its disk. Only Check and KeepAside wait for that. Any goroutine may use it.
+type Budget struct {
+	cfg     Config
+	Vacancy Vacancy
+	Loan    LogLoan
 
 	latest           atomic.Pointer[datadir.Space] // nil if the file system cannot say
 	full, reclaiming atomic.Bool
@@ -40,7 +59,14 @@ type diskSpace struct {
 	stateBytes int64
 }
 
-func (s *diskSpace) get() datadir.Space {
+// New returns a Budget that has room for anything, until its first Check.
+func New(cfg Config) *Budget { return &Budget{cfg: cfg} }
+
+// Latest returns what the last Check measured, which must not be changed. It is nil if the file system cannot say.
+func (s *Budget) Latest() *datadir.Space { return s.latest.Load() }
+
+// Space is Latest, with zero in place of nil.
+func (s *Budget) Space() datadir.Space {
 	if latest := s.latest.Load(); latest != nil {
 		return *latest
 	}
@@ -49,40 +75,49 @@ func (s *diskSpace) get() datadir.Space {
 
 // roomFor is Space.RoomFor, but counts what has been logged since the last check, which is then stored as well.
 // There is room for anything if the file system cannot say.
-func (s *diskSpace) roomFor(use datadir.Use) int64 {
+func (s *Budget) roomFor(use datadir.Use) int64 {
 	latest := s.latest.Load()
 	if latest == nil {
 		return math.MaxInt64
 	}
-	return 2*(s.lastsUntil.Load()-s.host.cfg.Store.Log.Written()) - latest.Headroom(use)
+	return 2*(s.lastsUntil.Load()-s.cfg.Store.Log.Written()) - latest.Headroom(use)
 }
 
-func (s *diskSpace) lacksRoomFor(use datadir.Use) bool { return s.roomFor(use) < 0 }
+// LacksRoomFor reports whether a use must stop.
+func (s *Budget) LacksRoomFor(use datadir.Use) bool { return s.roomFor(use) < 0 }
 
-func (s *diskSpace) isFull() bool { return s.full.Load() || s.lacksRoomFor(datadir.Growing) }
+// WasFull reports whether the last Check found the disk full.
+func (s *Budget) WasFull() bool { return s.full.Load() }
 
-func (s *diskSpace) exhausted() bool { return s.lacksRoomFor(datadir.Freeing) }
+// IsFull is WasFull, but counts what has been logged since.
+func (s *Budget) IsFull() bool { return s.full.Load() || s.LacksRoomFor(datadir.Growing) }
 
-// tight reports whether the disk is within a reserve of stopping some use.
-func (s *diskSpace) tight() bool {
-	now := s.get()
+// Reclaiming reports whether the disk is full, or has been and still lacks the room for what is only good to have.
+func (s *Budget) Reclaiming() bool { return s.reclaiming.Load() }
+
+// Exhausted reports whether even the writes that free space must stop.
+func (s *Budget) Exhausted() bool { return s.LacksRoomFor(datadir.Freeing) }
+
+// Tight reports whether the disk is within a reserve of stopping some use.
+func (s *Budget) Tight() bool {
+	now := s.Space()
 	return now.RoomFor(datadir.Keeping) < now.Reserve
 }
 
-// check measures the disk, and returns how large the log may be.
-func (s *diskSpace) check() (logBytes int64) {
-	cfg := &s.host.cfg
+// Check measures the disk, and returns how large the log may be. Calls must not overlap.
+func (s *Budget) Check() (logBytes int64) {
+	cfg := &s.cfg
 	now, err := cfg.Store.CheckSpace()
 	if err != nil {
 		s.latest.Store(nil)
 		s.full.Store(false)
 		return cfg.LogBytes
 	}
-	if s.tight() {
-		now.Promised += s.host.unsavedBytes()
+	if s.Tight() {
+		now.Promised += cfg.UnsavedBytes()
 	}
 	now.Kept += s.keptForVacancy()
-	if lent := s.loan.lentOf(now.Reserve); !s.full.Load() {
+	if lent := s.Loan.lentOf(now.Reserve, cfg.CheckPeriod); !s.full.Load() {
 		now.Lent = lent
 	}
 	s.lastsUntil.Store(cfg.Store.Log.Written() + (now.Free-now.Promised)/2) // what is logged is then stored as well
@@ -105,22 +140,22 @@ func (s *diskSpace) check() (logBytes int64) {
 }
 
 // logBytesGiven returns how large the disk lets the log be, if it may take so much more room.
-func (s *diskSpace) logBytesGiven(now datadir.Space, roomBytes int64) int64 {
-	return min(now.Total/4, max(0, s.host.cfg.Store.Log.Bytes()+roomBytes))
+func (s *Budget) logBytesGiven(now datadir.Space, roomBytes int64) int64 {
+	return min(now.Total/4, max(0, s.cfg.Store.Log.Bytes()+roomBytes))
 }
 
-// utmostLogBytes returns how large the log may be for followers that are catching up: just short of filling the disk.
-func (s *diskSpace) utmostLogBytes() int64 {
+// UtmostLogBytes returns how large the log may be for followers that are catching up: just short of filling the disk.
+func (s *Budget) UtmostLogBytes() int64 {
 	now := s.latest.Load()
 	if now == nil || s.full.Load() {
 		return 0
 	}
-	return min(s.loan.logLimit(s.host.cfg.LogBytes), s.logBytesGiven(*now, now.RoomFor(datadir.Growing)-now.Reserve/8))
+	return min(s.Loan.LogLimit(s.cfg.LogBytes), s.logBytesGiven(*now, now.RoomFor(datadir.Growing)-now.Reserve/8))
 }
 
-// policy tells the store how much of the disk its compactions and snapshots may take.
-func (s *diskSpace) policy() statedb.Policy {
-	t := &s.host.cfg.Tuning
+// Policy tells the store how much of the disk its compactions and snapshots may take.
+func (s *Budget) Policy() statedb.Policy {
+	t := &s.cfg
 	p := statedb.Policy{
 		QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(),
 		TreeBytes: t.TreeBytes, JournalBytes: t.JournalBytes, MergeBytes: t.MergeBytes,
@@ -146,14 +181,14 @@ func quotaKeptFrom(s datadir.Space, use datadir.Use) int64 {
 }
 
 // unclaimedFor returns the room for a use that no compaction or snapshot has claimed.
-func (s *diskSpace) unclaimedFor(use datadir.Use) int64 {
-	return s.host.cfg.Store.State.Quota().Unclaimed() - quotaKeptFrom(s.get(), use)
+func (s *Budget) unclaimedFor(use datadir.Use) int64 {
+	return s.cfg.Store.State.Quota().Unclaimed() - quotaKeptFrom(s.Space(), use)
 }
 
-// keepAside writes a copy of about that size, and returns its path. It leaves the room to rebuild the replicas that
+// KeepAside writes a copy of about that size, and returns its path. It leaves the room to rebuild the replicas that
 // have been erased.
-func (s *diskSpace) keepAside(name string, bytes int64, fill func(io.Writer) error) (string, error) {
-	store := s.host.cfg.Store
+func (s *Budget) KeepAside(name string, bytes int64, fill func(io.Writer) error) (string, error) {
+	store := s.cfg.Store
 	s.mu.Lock()
 	state, quota := store.State.Bytes(), store.State.Quota()
 	s.stateBytes = max(s.stateBytes, state)
@@ -169,38 +204,45 @@ func (s *diskSpace) keepAside(name string, bytes int64, fill func(io.Writer) err
 	return store.KeepAside(name, func(w io.Writer) error { return fill(claim.Writer(w)) })
 }
 
-// declines reports whether a follower of d should not take a message's entries, for want of space.
+// Declines reports whether a follower of d should not take a message's entries, for want of space.
 // It always takes those that only tell the time: they are tiny, and ids are forgotten by them.
-func (s *diskSpace) declines(d *keyspace.Descriptor, m *replica.Message) bool {
-	if !s.isFull() || !slices.ContainsFunc(m.Raft.Entries, func(e *pb.Entry) bool { return !entry.TellsOnlyTime(e) }) {
+func (s *Budget) Declines(d *keyspace.Descriptor, m *replica.Message) bool {
+	if !s.IsFull() || !slices.ContainsFunc(m.Raft.Entries, func(e *pb.Entry) bool { return !entry.TellsOnlyTime(e) }) {
 		return false
 	}
 	switch {
 	case d.IsDirectory() || m.Needed == health.NoReserve:
-		return s.lacksRoomFor(datadir.Logging)
+		return s.LacksRoomFor(datadir.Logging)
 	case m.Needed == health.OnlyReserve:
-		return s.lacksRoomFor(datadir.Freeing)
+		return s.LacksRoomFor(datadir.Freeing)
 	}
-	return s.lacksRoomFor(datadir.Following)
+	return s.LacksRoomFor(datadir.Following)
 }
 
-// claim sets aside the space for a snapshot of that size, in place of a group's state if g is not nil, or returns nil.
+// Replaced describes the replica whose state a snapshot is to replace.
+type Replaced struct {
+	Bytes int64 // that a snapshot of that state would take
+	// IsNeededVoter says that its range has no majority with space without it.
+	IsNeededVoter bool
+}
+
+// Claim sets aside the space for a snapshot of that size, in place of an old state if that is not nil, or returns nil.
 // All of it must fit beside that state, and what it adds to the disk must be room that some use may take.
-func (s *diskSpace) claim(bytes int64, g *group) *room.Claim {
+func (s *Budget) Claim(bytes int64, old *Replaced) *room.Claim {
 	growth := bytes
-	if g != nil {
-		growth -= g.applier.packedSize()
+	if old != nil {
+		growth -= old.Bytes
 	}
 	switch {
 	case growth < 0: // the node may have missed the very deletions that would save it
-	case g == nil && s.full.Load():
+	case old == nil && s.full.Load():
 		return nil
 	case growth <= s.unclaimedFor(datadir.Following):
-	case g != nil && g.isNeededVoter() && bytes+keptFromNeeded(s.get(), bytes) <= s.unclaimedFor(datadir.Freeing):
+	case old != nil && old.IsNeededVoter && bytes+keptFromNeeded(s.Space(), bytes) <= s.unclaimedFor(datadir.Freeing):
 	default:
 		return nil
 	}
-	return s.host.cfg.Store.State.Quota().Claim(bytes)
+	return s.cfg.Store.State.Quota().Claim(bytes)
 }
 
 // keptFromNeeded returns how much of the room for Freeing must be left by a snapshot of that size, for a voter without
