@@ -5,6 +5,7 @@
 //   - readindex confirms reads in batches, and snapshot moves a range's state.
 //   - admission refuses what the node cannot serve in time.
 //   - diskspace shares out the disk as it fills.
+//   - upkeep flushes the state store, compacts it, and warms its files.
 //   - stall finds out whether the disk has stalled.
 //   - dormant reads and founds replicas while none is running, for larch recover.
 //

@@ -78,7 +78,7 @@ var _ = register([]bug{
 		{"multiraft/replica/replica.go", "if !r.logHas(s.Applied) {", "if r.log.Last().Index < s.Applied.Index {"},
 	}},
 	{name: "snapshot-counts-unflushed", edits: []edit{ // trap 6
-		{"multiraft/host/snapshots.go", "g.host.flusher.soon(func() {", "g.post(func() {"},
+		{"multiraft/host/snapshots.go", "g.host.flusher.Soon(func() {", "g.post(func() {"},
 	}},
 	{name: "trim-outruns-snapshot", edits: []edit{ // trap 8
 		{"multiraft/replica/trimmer.go", "!f.lost &&", "l.current(f) &&"},

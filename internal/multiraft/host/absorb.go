@@ -173,7 +173,7 @@ func (a *applier) occupy(d *keyspace.Descriptor) {
 	g.unpark()
 	for _, other := range ended {
 		other.unpark()
-		h.flusher.shortly(func() { other.post(func() { other.unregister(other.lastReplica()) }) })
+		h.flusher.Shortly(func() { other.post(func() { other.unregister(other.lastReplica()) }) })
 	}
 }
 

@@ -189,8 +189,8 @@ func (a *applier) tidy() {
 	a.unsaved.Store(int64(m.UnsavedBytes()) + a.comparer.heldWeight)
 	if saved := m.Saved(); saved > a.announced {
 		a.announced = saved
-		h.flusher.eventually(func() { g.durable.Store(saved) })
-		h.compactor.wake()
+		h.flusher.Eventually(func() { g.durable.Store(saved) })
+		h.compactor.Wake()
 		a.showProgress()
 	}
 	if a.saveAt == 0 && !m.Idle() {

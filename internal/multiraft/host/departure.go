@@ -58,7 +58,7 @@ func (g *group) dismiss(reasonToKeep string) {
 	g.enter(dismissed)
 	g.departure.reasonToKeep = reasonToKeep
 	g.applier.do(func() error { // behind the last splits and merges, which decide what keys the state has
-		g.host.flusher.shortly(func() { g.post(g.departure.recordDismissal) })
+		g.host.flusher.Shortly(func() { g.post(g.departure.recordDismissal) })
 		g.post(func() {
 			g.unpark()
 			g.host.collectRightOf(g.desc.Load())

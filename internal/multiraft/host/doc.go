@@ -33,7 +33,7 @@
 //	snapshots      snapshots; vacancy, for one that fits only in place of the old state
 //	merges         merge on the leader, and absorb on every replica; mergemessages, parking
 //	operations     admin, for splits and changes of members; verify, upgrade, excuses; image, for backups
-//	leaderships    leaderships, which counts and transfers them; warmer, for their files
-//	housekeeping   janitor, flusher, compactor, marks, neighbours
+//	leaderships    leaderships, which counts and transfers them
+//	housekeeping   janitor, marks, neighbours
 //	resources      memory, history, health; chores, for the work that takes what callers leave
 package host

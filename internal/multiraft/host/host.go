@@ -23,6 +23,7 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/multiraft/snapshot"
 	"github.com/larchkv/larch/internal/multiraft/stall"
+	"github.com/larchkv/larch/internal/multiraft/upkeep"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -195,11 +196,11 @@ type Host struct {
 
 	// Beside those:
 	chores     *chores.Budget
-	flusher    flusher   // makes saves durable
-	compactor  compactor // merges the trees' runs
-	janitor    janitor   // runs the periodic chores
-	marker     marker    // lets ranges forget old ids
-	merger     merger    // leads the merges of neighbouring ranges
+	flusher    *upkeep.Flusher   // makes saves durable
+	compactor  *upkeep.Compactor // merges the trees' runs
+	janitor    janitor           // runs the periodic chores
+	marker     marker            // lets ranges forget old ids
+	merger     merger            // leads the merges of neighbouring ranges
 	disk       *diskspace.Budget
 	history    historyBudget
 	memory     memory
@@ -316,10 +317,13 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 		Store: cfg.Store, Runtime: rt, Logger: cfg.Logger, CheckPeriod: janitorPeriod, UnsavedBytes: h.unsavedBytes,
 		LogBytes: cfg.LogBytes, TreeBytes: cfg.TreeBytes, JournalBytes: cfg.JournalBytes, MergeBytes: cfg.MergeBytes,
 	})
-	h.flusher.start(h)
-	h.compactor.start(h)
-	h.leaderships.host = h
-	h.leaderships.warmer.start(h)
+	workers := upkeep.Config{
+		Store: cfg.Store, Runtime: rt, Observer: cfg.Observer, Logger: cfg.Logger,
+		Disk: h.disk, Cores: cfg.Cores, QueueDelay: h.admission.Delay,
+	}
+	h.flusher = upkeep.NewFlusher(workers)
+	h.compactor = upkeep.NewCompactor(workers, h.flusher)
+	h.leaderships.host, h.leaderships.warmer = h, upkeep.NewWarmer(workers)
 	h.health.host, h.history.host = h, h
 	h.stalls = stall.New(stall.Config{Store: cfg.Store, Liveness: cfg.Liveness, Space: h.disk.Space, QueueDelay: h.admission.Delay})
 	h.chores = h.newChores()

@@ -54,7 +54,7 @@ func (j *janitor) start(h *Host) {
 		h.early.age()
 		h.ahead.age(rt.Now())
 		if !j.resting.Load() {
-			h.leaderships.warmer.planner.Wake()
+			h.leaderships.warmer.Wake()
 		}
 		pass.Wake()
 	})
@@ -89,7 +89,7 @@ func (j *janitor) pass() {
 	if resting {
 		return
 	}
-	j.host.compactor.pass()
+	j.host.compactor.Pass()
 	j.keepLogWithin(budget)
 }
 
@@ -107,12 +107,12 @@ func (j *janitor) keepLogWithin(budget int64) {
 	hastened := overBudget && now >= j.flushedAt+h.cfg.SavePeriod/2
 	if fillsDisk || routine || hastened {
 		j.flushedAt, j.flushedHead = now, head
-		h.flusher.serial.Wake()
+		h.flusher.Wake()
 	}
 	if head > log.Tail() {
 		j.release(head)
 	}
-	if flushes := h.flusher.flushes.Load(); overBudget && head > log.Tail() {
+	if flushes := h.flusher.Flushes(); overBudget && head > log.Tail() {
 		j.vacate(head-min(head, log.Segments(budget*3/4)), replica.KeepForLive)
 		if utmost := max(budget, h.disk.UtmostLogBytes()); log.Bytes() > utmost {
 			j.vacate(head-min(head, log.Segments(utmost*3/4)), replica.KeepForNone)
@@ -136,13 +136,10 @@ func (j *janitor) mayRest() bool {
 }
 
 func (j *janitor) reviewDeferredFlush() {
-	h, f := j.host, &j.host.flusher
+	h := j.host
 	commands := h.counts.commands()
-	f.deferring.Store(commands >= j.commands+h.cfg.DeferFlushCommands)
+	h.flusher.ReviewDeferred(commands >= j.commands+h.cfg.DeferFlushCommands)
 	j.commands = commands
-	if f.deferred.Load() {
-		f.serial.Wake()
-	}
 }
 
 // release frees the segments that nothing pins. A range made after head was read pins a later one.

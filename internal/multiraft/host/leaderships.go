@@ -6,13 +6,14 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/multiraft/upkeep"
 )
 
 // leaderships counts the ranges that a node leads, prepares it for those that it is to lead, and gives them away.
 // Packages leadership and rebalancer decide which ranges those are. Any goroutine may use it.
 type leaderships struct {
 	host   *Host
-	warmer warmer
+	warmer *upkeep.Warmer
 	count  atomic.Int64
 	// leaving says that the node takes no more, and handingOver that their next leaders are being chosen; see Leave.
 	leaving, handingOver atomic.Bool
@@ -26,7 +27,7 @@ func (l *leaderships) note(g *group, leads bool) {
 		l.count.Add(-1)
 	}
 	if g.rows.SetServed(leads); leads && g.rows.HasFiles() {
-		l.warmer.planner.Wake()
+		l.warmer.Wake()
 	}
 }
 
@@ -44,7 +45,7 @@ func (l *leaderships) PrepareToLead(id keyspace.RangeID) (ready bool) {
 		return true
 	}
 	rows := g.applier.shared.Load()
-	return rows == nil || !rows.HasFiles() || l.warmer.expect(id)
+	return rows == nil || !rows.HasFiles() || l.warmer.Expect(id)
 }
 
 // Transfer hands a range's leadership to the voter on another node, if that one is current.

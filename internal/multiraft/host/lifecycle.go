@@ -226,7 +226,7 @@ func (g *group) erase(forGood bool) {
 		if err := a.takeMachine().Erase(tombstone); err != nil {
 			return err
 		}
-		h.flusher.shortly(func() { g.post(func() { g.unregister(tombstone) }) })
+		h.flusher.Shortly(func() { g.post(func() { g.unregister(tombstone) }) })
 		return nil
 	})
 }

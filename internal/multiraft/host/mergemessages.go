@@ -70,7 +70,7 @@ func (m *merger) handle(from keyspace.NodeID, q mergeMessage) {
 	case q.kind == askReady:
 		h.pools.fetch.Submit(sched.Func(func() {
 			if left.applier.shared.Load().CanAbsorb(right.applier.shared.Load(), right.desc.Load().Start) {
-				h.flusher.shortly(confirm)
+				h.flusher.Shortly(confirm)
 			}
 		}))
 	case q.kind == askFrozen:

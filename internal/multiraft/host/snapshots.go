@@ -176,7 +176,7 @@ func (in *incomingSnapshot) Install(st *statedb.Staging, done func(snapshot.Outc
 		if h.failed(err) {
 			return
 		}
-		h.flusher.shortly(func() {
+		h.flusher.Shortly(func() {
 			in.startGroup(m, false)
 			finish(snapshot.Installed)
 		})
@@ -242,7 +242,7 @@ func (g *group) replaceState(st *statedb.Staging, finish func(snapshot.Outcome))
 
 // restart starts a stopped group again, once the state that its applier has just written is durable.
 func (g *group) restart(done func()) {
-	g.host.flusher.soon(func() {
+	g.host.flusher.Soon(func() {
 		g.applier.do(func() error {
 			if g.applier.machine != nil {
 				g.applier.occupy(g.applier.machine.Meta().Range)

@@ -1,4 +1,4 @@
-package host
+package upkeep
 
 import (
 	"maps"
@@ -25,15 +25,15 @@ const (
 	// since work that took so long was waiting for something else than a processor.
 	loadingCredit, maxRest = 2 * time.Millisecond, 500 * time.Millisecond
 
-	// expectationLasts is for how long one call of expect keeps a range warm.
+	// expectationLasts is for how long one call of Expect keeps a range warm.
 	expectationLasts = 5 * time.Second
 	// poolPatience is how long a leadership waits for the buffer pool. Its present node may need the relief.
 	poolPatience = 900 * time.Millisecond
 )
 
-// warmer brings the files of the ranges that the node leads, or is about to, into memory; see statedb.Store.PlanWarmUp.
-type warmer struct {
-	host         *Host
+// Warmer brings the files of the ranges that the node leads, or is about to, into memory; see statedb.Store.PlanWarmUp.
+type Warmer struct {
+	cfg          Config
 	planner      *sched.Serial
 	indexes      [indexReaders]*sched.Serial
 	kernel, pool *sched.Serial
@@ -46,12 +46,13 @@ type warmer struct {
 	expected map[keyspace.RangeID]expectation
 }
 
-// expectation is when expect was first and last called for a range.
+// expectation is when Expect was first and last called for a range.
 type expectation struct{ first, last time.Duration }
 
-func (w *warmer) start(h *Host) {
-	store, rt := h.cfg.Store.State, h.cfg.Runtime
-	w.host, w.expected = h, map[keyspace.RangeID]expectation{}
+// NewWarmer returns a Warmer that is idle.
+func NewWarmer(cfg Config) *Warmer {
+	store, rt := cfg.Store.State, cfg.Runtime
+	w := &Warmer{cfg: cfg, expected: map[keyspace.RangeID]expectation{}}
 	w.pool = sched.NewSerial(rt.Pool("warm-pages", 1), w.loadPool)
 
 	disk := rt.DiskPool("warm-up", indexReaders+2)
@@ -72,15 +73,19 @@ func (w *warmer) start(h *Host) {
 		})
 	}
 	w.planner = sched.NewSerial(disk, w.plan)
+	return w
 }
 
-func (w *warmer) plan() {
-	began := w.host.cfg.Runtime.Now()
+// Wake has the Warmer look again at what should be in memory.
+func (w *Warmer) Wake() { w.planner.Wake() }
+
+func (w *Warmer) plan() {
+	began := w.cfg.Runtime.Now()
 	w.mu.Lock()
 	maps.DeleteFunc(w.expected, func(_ keyspace.RangeID, e expectation) bool { return began > e.last+expectationLasts })
 	expected := slices.Sorted(maps.Keys(w.expected))
 	w.mu.Unlock()
-	if hasWork := w.host.cfg.Store.State.PlanWarmUp(expected...); hasWork {
+	if hasWork := w.cfg.Store.State.PlanWarmUp(expected...); hasWork {
 		for _, reader := range w.indexes {
 			reader.Wake()
 		}
@@ -88,9 +93,9 @@ func (w *warmer) plan() {
 	w.charge(began) // planning also makes the room that the loader will use
 }
 
-func (w *warmer) loadPool() {
-	rt := w.host.cfg.Runtime
-	if began := rt.Now(); !w.resting.Load() && w.host.cfg.Store.State.WarmPool(&w.poolMemory) {
+func (w *Warmer) loadPool() {
+	rt := w.cfg.Runtime
+	if began := rt.Now(); !w.resting.Load() && w.cfg.Store.State.WarmPool(&w.poolMemory) {
 		rest := w.charge(began)
 		if rest <= loadingCredit {
 			w.pool.Wake()
@@ -106,22 +111,21 @@ func (w *warmer) loadPool() {
 
 // charge counts work on the buffer pool that began at a time and has just ended.
 // It returns how long the loader must rest.
-func (w *warmer) charge(began time.Duration) (rest time.Duration) {
-	h, share := w.host, time.Duration(loadingShare)
-	if h.admission.Delay() > pressedDelay {
+func (w *Warmer) charge(began time.Duration) (rest time.Duration) {
+	share := time.Duration(loadingShare)
+	if w.cfg.QueueDelay() > pressedDelay {
 		share = pressedLoadingShare
 	}
-	now := h.cfg.Runtime.Now()
+	now := w.cfg.Runtime.Now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.paidAt = min(max(w.paidAt, began)+(now-began)*share/time.Duration(max(1, h.cfg.Cores)), now+maxRest)
+	w.paidAt = min(max(w.paidAt, began)+(now-began)*share/time.Duration(max(1, w.cfg.Cores)), now+maxRest)
 	return w.paidAt - now
 }
 
-// expect warms a range that is about to be led here, and reports whether its leadership need wait no longer.
-func (w *warmer) expect(id keyspace.RangeID) (ready bool) {
-	h := w.host
-	now := h.cfg.Runtime.Now()
+// Expect warms a range that is about to be led here, and reports whether its leadership need wait no longer.
+func (w *Warmer) Expect(id keyspace.RangeID) (ready bool) {
+	now := w.cfg.Runtime.Now()
 	w.mu.Lock()
 	e, wasExpected := w.expected[id]
 	if e.last = now; !wasExpected {
@@ -132,6 +136,6 @@ func (w *warmer) expect(id keyspace.RangeID) (ready bool) {
 	if !wasExpected {
 		w.planner.Wake()
 	}
-	cached, pooled := h.cfg.Store.State.Warmth(id)
+	cached, pooled := w.cfg.Store.State.Warmth(id)
 	return pooled || cached && now >= e.first+poolPatience
 }
