@@ -4,7 +4,7 @@
 //   - replica is one range's Raft, with no goroutine, clock or disk of its own.
 //   - readindex confirms reads in batches, and snapshot moves a range's state.
 //   - admission refuses what the node cannot serve in time.
-//   - diskspace shares out the disk as it fills.
+//   - diskspace shares out the disk as it fills, and retention shortens the histories before it does.
 //   - upkeep flushes the state store, compacts it, and warms its files.
 //   - stall finds out whether the disk has stalled.
 //   - dormant reads and founds replicas while none is running, for larch recover.

@@ -3,7 +3,7 @@ package main
 const (
 	feedHistory = "statemachine/apply/history.go"
 	feedSweep   = "statemachine/apply/sweep.go"
-	feedBudget  = "multiraft/host/history.go"
+	feedBudget  = "multiraft/retention/retention.go"
 )
 
 // These bugs each break one rule of the sweeps, by which the feed gives each event once.

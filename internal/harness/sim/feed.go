@@ -49,7 +49,7 @@ func (f *feedReader) noteRoom() {
 		// A process can lack the room, trim, and die between two looks.
 		f.mayBeTrimmed = f.mayBeTrimmed || m.Events[observe.HistoryShortened] > 0
 		if m.Member() != nil {
-			_, window := m.Member().Host.History()
+			window := m.Member().Host.History().OwnWindow()
 			f.mayBeTrimmed = f.mayBeTrimmed || window < directory.DefaultHistoryWindow
 		}
 	}

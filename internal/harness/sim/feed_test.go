@@ -56,7 +56,7 @@ func TestTheHistoryGivesWayBeforeADiskFills(t *testing.T) {
 		f.ask(command.Request{Key: "0", Commands: []command.Command{set}})
 		w.Run(200 * time.Millisecond)
 		for _, m := range w.Machines {
-			history, _ := m.Member().Host.History()
+			history := m.Member().Host.History().Bytes()
 			m.Disk.Size, m.Disk.Free = diskBytes, uint64(max(0, diskBytes-history))
 			if m.Member().Host.Health().Full {
 				t.Fatalf("after %d writes, %v is full with a history of %d bytes", i, m, history)
@@ -78,7 +78,7 @@ func TestAnIdleRangeGivesBackItsHistory(t *testing.T) {
 	w.insist(w.next(command.StockAdd), time.Second, w.Now(), &slowest)
 	nodesWithHistory := func() (nodes int) {
 		for _, m := range w.Machines {
-			if bytes, _ := m.Member().Host.History(); bytes > 0 {
+			if bytes := m.Member().Host.History().Bytes(); bytes > 0 {
 				nodes++
 			}
 		}

@@ -510,11 +510,11 @@ func TestALeaderReportsTheHistoryThatAnotherNodesDiskAllows(t *testing.T) {
 	t.Parallel()
 	w := newTestCluster(t, 1)
 	leader, _ := w.Leader(w.RangeOf("0").ID)
-	before := leader.Member().Host.ShortestHistory()
+	before := leader.Member().Host.History().ShortestWindow()
 	follower := w.Machines[leader.ID%3]
 	follower.Disk.Size, follower.Disk.Free = 1<<30, 200<<20
 	w.Run(3 * time.Second)
-	if after := leader.Member().Host.ShortestHistory(); before != time.Hour || after != 10*time.Second {
+	if after := leader.Member().Host.History().ShortestWindow(); before != time.Hour || after != 10*time.Second {
 		t.Errorf("it reports %v, and %v once the follower is full", before, after)
 	}
 }

@@ -19,7 +19,7 @@ func (h *Host) Health() health.State {
 	s.ReserveLow, s.ReserveExhausted = h.disk.LacksRoomFor(datadir.Recording), h.disk.Exhausted()
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
 	s.SlowSync = h.stalls.SlowSync()
-	s.HistoryRoom = time.Duration(h.history.room.Load())
+	s.HistoryRoom = h.history.Room()
 	return s
 }
 

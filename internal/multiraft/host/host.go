@@ -21,6 +21,7 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/diskspace"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/multiraft/retention"
 	"github.com/larchkv/larch/internal/multiraft/snapshot"
 	"github.com/larchkv/larch/internal/multiraft/stall"
 	"github.com/larchkv/larch/internal/multiraft/upkeep"
@@ -202,7 +203,7 @@ type Host struct {
 	marker     marker            // lets ranges forget old ids
 	merger     merger            // leads the merges of neighbouring ranges
 	disk       *diskspace.Budget
-	history    historyBudget
+	history    *retention.Budget
 	memory     memory
 	stalls     *stall.Detector
 	health     localHealth
@@ -324,7 +325,12 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 	h.flusher = upkeep.NewFlusher(workers)
 	h.compactor = upkeep.NewCompactor(workers, h.flusher)
 	h.leaderships.host, h.leaderships.warmer = h, upkeep.NewWarmer(workers)
-	h.health.host, h.history.host = h, h
+	h.history = retention.New(retention.Config{
+		Self: h.self.Node, Store: cfg.Store, Disk: h.disk, Runtime: rt, Liveness: cfg.Liveness, Observer: cfg.Observer,
+		ReviewPeriod: janitorPeriod, FloodBytesPerSec: max(cfg.MemoryBytes/floodShare, leastShareBytes),
+		NearsMemoryLimit: cfg.NearsMemoryLimit, Window: cfg.HistoryWindow,
+	})
+	h.health.host = h
 	h.stalls = stall.New(stall.Config{Store: cfg.Store, Liveness: cfg.Liveness, Space: h.disk.Space, QueueDelay: h.admission.Delay})
 	h.chores = h.newChores()
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1))}

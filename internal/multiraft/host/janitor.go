@@ -78,7 +78,7 @@ func (j *janitor) pass() {
 	resting := j.mayRest()
 	j.resting.Store(resting)
 	if !resting {
-		j.host.history.review()
+		j.host.history.Review(j.host.cfg.Clock.Now(), j.host.reviewHistories)
 	}
 	j.reviewDeferredFlush()
 	j.host.shareMemory()

@@ -10,6 +10,7 @@ const (
 	arrivedShare  = 64 // followers take no entries until the step workers have caught up
 	unsyncedShare = 32 // followers take no entries until the log has caught up
 	unsavedShare  = 32 // ranges save sooner
+	floodShare    = 8  // of large values, in each second: see retention.Config
 
 	// leastShareBytes is the smallest share that is enforced by refusing.
 	leastShareBytes = 8 << 20

@@ -234,9 +234,9 @@ func (s service) Summarize(ctx context.Context, request *adminpb.SummaryRequest)
 	}
 	reply.CpuSeconds, reply.MemoryBytes = usage()
 	reply.Build = s.describeBuild(m)
-	historyBytes, room := m.Host.History()
+	history := m.Host.History()
 	reply.History = &adminpb.History{
-		Bytes: historyBytes, WindowNs: int64(m.Host.HistoryWindow()), RoomNs: int64(room), KeptNs: int64(m.Host.KeptHistory()),
+		Bytes: history.Bytes(), WindowNs: int64(history.Window()), RoomNs: int64(history.OwnWindow()), KeptNs: int64(history.Kept()),
 	}
 	ids := s.IDs.Latest()
 	if reply.IdBytes = ids.StoredBytes; ids.Outgrows {

@@ -125,12 +125,12 @@ func (g gauges) carts(out scrape) {
 	out.gauge("carts_open", "Open carts in the ranges led here.", s.OpenCarts)
 	out.gauge("cart_lines_owed", "Lines to which the carts of the ranges led here owe a write.", s.OwedLines)
 	out.gauge("keys_short", "Stock records with a shortfall in the ranges led here.", s.ShortKeys)
-	bytes, _ := g.member.Host.History()
-	out.gauge("history_bytes", "Disk space of the histories of this node's ranges.", bytes)
+	history := g.member.Host.History()
+	out.gauge("history_bytes", "Disk space of the histories of this node's ranges.", history.Bytes())
 	out.gauge("history_window_seconds", "The shortest history that this node, or a range that it leads, has room for.",
-		int64(g.member.Host.ShortestHistory().Seconds()))
+		int64(history.ShortestWindow().Seconds()))
 	out.gauge("history_kept_seconds", "How far back the history is complete in every range led here.",
-		int64(g.member.Host.KeptHistory().Seconds()))
+		int64(history.Kept().Seconds()))
 }
 
 func (g gauges) neighbours(out scrape) {

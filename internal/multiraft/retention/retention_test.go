@@ -1,4 +1,4 @@
-package host
+package retention
 
 import (
 	"cmp"
@@ -38,18 +38,18 @@ func TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory(t *testing.T) {
 	const down = 0
 	d := &keyspace.Descriptor{Members: []keyspace.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
 	for rooms, want := range map[[3]time.Duration]time.Duration{
-		{unlimited, unlimited, flooded}:   unlimited,
-		{unlimited, unlimited, stalled}:   unlimited,
-		{unlimited, down, flooded}:        unlimited,
-		{unlimited, time.Minute, flooded}: time.Minute,
-		{unlimited, unlimited, noRoom}:    minorityWindow,
-		{unlimited, flooded, flooded}:     0,
+		{Unlimited, Unlimited, flooded}:   Unlimited,
+		{Unlimited, Unlimited, stalled}:   Unlimited,
+		{Unlimited, down, flooded}:        Unlimited,
+		{Unlimited, time.Minute, flooded}: time.Minute,
+		{Unlimited, Unlimited, NoRoom}:    minorityWindow,
+		{Unlimited, flooded, flooded}:     0,
 		{flooded, down, stalled}:          0,
-		{unlimited, down, stalled}:        0,
-		{unlimited, noRoom, flooded}:      0,
+		{Unlimited, down, stalled}:        0,
+		{Unlimited, NoRoom, flooded}:      0,
 	} {
 		got := roomAmong(d, func(node keyspace.NodeID) (time.Duration, bool) {
-			return cmp.Or(rooms[node-1], unlimited), rooms[node-1] != down
+			return cmp.Or(rooms[node-1], Unlimited), rooms[node-1] != down
 		})
 		if got.Truncate(time.Second) != want.Truncate(time.Second) {
 			t.Errorf("members with room for %v keep %v, and not %v", rooms, got, want)

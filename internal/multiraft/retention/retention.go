@@ -1,0 +1,201 @@
+// Package retention makes the ranges' histories give way before a disk fills.
+//
+// Each node works out for how long a history it has room, and tells its neighbours. A leader puts the shortest of its
+// members' windows in each entry, by which all of them trim alike. No reader has a say in it.
+package retention
+
+import (
+	"cmp"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/diskspace"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+const (
+	// historyShare is one in how many bytes the histories may take, of those that nothing else on the disk needs.
+	// The others are for their merges, and for whatever is written while trimmed files wait to be deleted.
+	historyShare = 4
+	// minorityWindow is kept even if a minority of a range's nodes has no room for it. Such a node can fall behind
+	// without harm, whereas a reader that keeps up should not have to start again because one disk is full.
+	minorityWindow = 10 * time.Second
+
+	// NoRoom is the least room that can be stated, since zero stands for no limit in a health.State.
+	NoRoom = time.Nanosecond
+	// stalled and flooded are stated by a node that is short of memory, as one that catches up can be. A shorter
+	// window would not relieve it, since it would still record each change. So the range keeps all or nothing.
+	stalled, flooded = 2 * NoRoom, 3 * NoRoom
+	// Unlimited is room for any window.
+	Unlimited = time.Duration(math.MaxInt64)
+)
+
+// Config is what a Budget needs. Its functions must be cheap.
+type Config struct {
+	Self     keyspace.NodeID
+	Store    *datadir.Store
+	Disk     *diskspace.Budget
+	Runtime  sched.Runtime
+	Liveness *liveness.Tracker
+	Observer observe.Observer
+	// ReviewPeriod is the least time between two calls of Review.
+	ReviewPeriod time.Duration
+	// FloodBytesPerSec is the rate of large values beyond which a node that NearsMemoryLimit is flooded.
+	FloodBytesPerSec int64
+	NearsMemoryLimit func() bool
+	// Window returns for how long the cluster keeps its changes, in whole seconds.
+	Window func() time.Duration
+}
+
+// Budget is the room that one node has for histories. Any goroutine may ask for its findings.
+type Budget struct {
+	cfg   Config
+	bytes atomic.Int64 // of all the node's histories
+	room  atomic.Int64 // see health.State.HistoryRoom
+	// leastRoom is the least of that and of the room in each range that is led here. Zero is room for all.
+	leastRoom atomic.Int64
+	// leastKept is how far back the histories of all the ranges that are led here are complete.
+	leastKept atomic.Int64
+
+	// These belong to Review.
+	largeBytes               int64
+	reviewedAt, floodedUntil time.Duration
+}
+
+// New returns a Budget that has room for any window, until its first Review.
+func New(cfg Config) *Budget { return &Budget{cfg: cfg} }
+
+// isFlooded reports whether large values have lately come faster than the node has the memory to store them twice.
+// Their copies are garbage for the collector, which can fall behind. For as long as it does not, any rate will do.
+func (b *Budget) isFlooded() bool {
+	const pause = 30 * time.Second
+	cfg := &b.cfg
+	now, total := cfg.Runtime.Now(), cfg.Store.State.LargeChangeBytes()
+	bearable := float64(cfg.FloodBytesPerSec) * max(now-b.reviewedAt, cfg.ReviewPeriod).Seconds()
+	if float64(total-b.largeBytes) > bearable && cfg.NearsMemoryLimit() {
+		b.floodedUntil = now + pause
+	}
+	b.largeBytes, b.reviewedAt = total, now
+	return now < b.floodedUntil
+}
+
+// Review follows a check of the disk, at a cluster time. It then has reviewRanges visit the node's ranges, which returns
+// the least of their rooms, and of how far back their histories are complete. Calls must not overlap.
+func (b *Budget) Review(now time.Duration, reviewRanges func(now time.Duration) (room, kept time.Duration)) {
+	space, room := b.cfg.Store.State.HistorySpace(), time.Duration(0)
+	if disk := b.cfg.Disk.Latest(); disk != nil {
+		if budget := historyBudgetBytes(disk, space.Bytes); budget == 0 {
+			room = NoRoom
+		} else if space.Bytes > budget {
+			room = max(space.Fits(budget, now), NoRoom)
+		}
+	}
+	switch isFlooded, isStalled := b.isFlooded(), b.cfg.Store.State.HistoryStalled(); {
+	case (isFlooded || isStalled) && room != 0: // the disk needs its trim all the same
+		room = NoRoom
+	case isStalled:
+		room = stalled
+	case isFlooded:
+		room = flooded
+	}
+	b.bytes.Store(space.Bytes)
+	b.room.Store(int64(room))
+	if b.WindowWithin(room) < b.cfg.Window() {
+		b.cfg.Observer.Event(observe.HistoryShortened, 0)
+	}
+	least, kept := reviewRanges(now)
+	b.leastRoom.Store(int64(min(least, cmp.Or(room, Unlimited))))
+	b.leastKept.Store(int64(kept))
+}
+
+// historyBudgetBytes returns how large a node's histories may be, given how large they are.
+//
+// Nodes that share a disk know nothing of each other, and each takes the others' histories for data that must stay.
+// They still settle at equal sizes, which for three nodes come to half of what nothing else needs.
+func historyBudgetBytes(disk *datadir.Space, bytes int64) int64 {
+	spare := disk.RoomFor(datadir.Keeping)
+	if spare <= 0 {
+		return 0
+	}
+	return (spare + bytes) / historyShare
+}
+
+// roomOn returns for how long a history a node has room. One that is not live sets no limit.
+func (b *Budget) roomOn(node keyspace.NodeID) (room time.Duration, live bool) {
+	if node == b.cfg.Self {
+		return cmp.Or(time.Duration(b.room.Load()), Unlimited), true
+	}
+	n := b.cfg.Liveness.Get(node)
+	if !n.Live {
+		return Unlimited, false
+	}
+	return cmp.Or(n.HistoryRoom, Unlimited), true
+}
+
+// RoomIn returns for how long a history a range's members have room.
+func (b *Budget) RoomIn(d *keyspace.Descriptor) time.Duration { return roomAmong(d, b.roomOn) }
+
+func roomAmong(d *keyspace.Descriptor, roomOn func(keyspace.NodeID) (room time.Duration, live bool)) time.Duration {
+	// A flood of the range's own reaches all its members, so one that is down is no sign of it.
+	isFlooded := !d.HasQuorum(func(m keyspace.Member) bool {
+		room, _ := roomOn(m.Node)
+		return room > flooded
+	})
+	quorumKeeps := func(window time.Duration) bool {
+		return d.HasQuorum(func(m keyspace.Member) bool {
+			room, live := roomOn(m.Node)
+			return live && (room >= window || room == flooded && !isFlooded)
+		})
+	}
+	least, assured := Unlimited, time.Duration(0)
+	for _, m := range d.Members {
+		room, _ := roomOn(m.Node)
+		if overruled := room == flooded && !isFlooded || room == stalled && quorumKeeps(time.Second); !overruled {
+			least = min(least, room)
+		}
+	}
+	for i := 0; i < len(d.Members) && least < minorityWindow; i++ {
+		room, _ := roomOn(d.Members[i].Node)
+		if window := min(room, minorityWindow); quorumKeeps(window) {
+			assured = max(assured, window)
+		}
+	}
+	return max(least, assured)
+}
+
+// WindowWithin returns the cluster's window, or as many whole seconds as fit in some room. Zero is room for any.
+func (b *Budget) WindowWithin(room time.Duration) time.Duration {
+	if window := b.cfg.Window(); room == 0 || window <= room {
+		return window
+	}
+	return room.Truncate(time.Second)
+}
+
+// Window returns the cluster's window, as far as the node has heard.
+func (b *Budget) Window() time.Duration { return b.cfg.Window() }
+
+// Bytes returns the disk space of the node's histories.
+func (b *Budget) Bytes() int64 { return b.bytes.Load() }
+
+// Room returns what the neighbours are to be told: see health.State.HistoryRoom.
+func (b *Budget) Room() time.Duration { return time.Duration(b.room.Load()) }
+
+// OwnWindow returns how much of the cluster's window the node has room for.
+func (b *Budget) OwnWindow() time.Duration { return b.WindowWithin(b.Room()) }
+
+// ShortestWindow returns the least window that the node, or any range that it leads, has room for. A range's is also
+// limited by its other members' disks.
+func (b *Budget) ShortestWindow() time.Duration {
+	return b.WindowWithin(time.Duration(b.leastRoom.Load()))
+}
+
+// Kept returns how far back a reader can go in every range that the node leads, up to the cluster's window. That
+// is less than ShortestWindow in a young cluster, and for a while after anything has trimmed the history.
+func (b *Budget) Kept() time.Duration {
+	return min(time.Duration(b.leastKept.Load()), b.cfg.Window()).Truncate(time.Second)
+}
