@@ -9,7 +9,7 @@ var _ = register([]bug{
 		{"multiraft/host/compare.go", "savePatience = time.Second", "savePatience = time.Hour"},
 	}},
 	{name: "held-entries-are-skipped", edits: []edit{
-		{"multiraft/host/compare.go", "	return a.executeHeld(a.comparer.lastHeld())", "return nil"},
+		{"multiraft/host/compare.go", "	return in.executeHeld(in.lastHeld())\n}", "return nil\n}"},
 	}},
 	{name: "row-sum-is-not-audited", edits: []edit{
 		{"statemachine/apply/rowsum.go", "return meta.RowOffsetKnown &&", "return false &&"},

@@ -9,7 +9,7 @@ var _ = register([]bug{
 		{"multiraft/host/compare.go", "in.heardAllBefore >= lateAt", "h.cfg.Runtime.Now() >= lateAt"},
 	}},
 	{name: "new-leader-is-not-asked-for-saves", unit: "harness/sim", edits: []edit{
-		{"multiraft/host/compare.go", "a.wasBusy() && g.follows()", "a.wasBusy() && false"},
+		{"multiraft/host/compare.go", "in.wasBusy() && g.follows()", "in.wasBusy() && false"},
 	}},
 	{name: "transfer-ships-no-save", unit: "harness/sim", edits: []edit{
 		{"multiraft/replica/transfer.go", "l.r.host.Transferring()", ""},

@@ -259,11 +259,11 @@ func (a *applier) runJob(j *job) error {
 		return a.work(j.work)
 	case j.message != nil:
 		a.takeMessage(j.message)
-		return a.advanceHeld()
+		return a.comparer.advanceHeld()
 	case j.alarm != 0:
 		return a.ring(j.alarm)
 	}
-	if err := a.applyHeld(); err != nil {
+	if err := a.comparer.applyHeld(); err != nil {
 		return err
 	}
 	if j.task != nil {
@@ -290,17 +290,17 @@ func (a *applier) ring(which alarm) error {
 	case saveWritten:
 		return a.machine.EndWrittenSave()
 	case lateSaveAlarm:
-		a.comparer.heardAllBefore, a.comparer.alarmAt = a.comparer.alarmAt, 0
+		a.comparer.noteAlarm()
 	case transferAlarm:
 		return a.shipNow()
 	case leaderAlarm:
-		a.askNewLeader()
+		a.comparer.askNewLeader()
 		if err := a.shipNow(); err != nil {
 			return err
 		}
 		a.stopShipping()
 	}
-	return a.advanceHeld()
+	return a.comparer.advanceHeld()
 }
 
 // showProgress copies the machine's applied index and sizes to the fields that any goroutine may read.

@@ -19,17 +19,17 @@ func (a *applier) work(w *replica.Work) error {
 	defer h.memory.applyBacklog.Add(-w.Weight)
 	h.cfg.Observer.Event(observe.ApplyStarting, g.id)
 	if !w.Leading {
-		defer a.reviewLoad()
+		defer a.comparer.reviewLoad()
 	}
-	if a.mayHold(w) {
-		a.hold(w)
-		return a.advanceHeld()
+	if a.comparer.mayHold(w) {
+		a.comparer.hold(w)
+		return a.comparer.advanceHeld()
 	}
 	entries, err := w.Load()
 	if err != nil || a.machine == nil {
 		return err
 	}
-	if err := a.applyHeld(); err != nil {
+	if err := a.comparer.applyHeld(); err != nil {
 		return err
 	}
 	if entries = a.unapplied(w, entries); len(entries) == 0 {

@@ -77,6 +77,8 @@ func ratePerSecond(count int64, in time.Duration) int64 {
 
 // comparer is a follower's part in that. It belongs to the apply worker.
 type comparer struct {
+	applier *applier
+
 	// held is committed entries that have yet to be handed back, in order. Part of the first Work may be applied.
 	held       []heldWork
 	heldWeight int64
@@ -115,8 +117,8 @@ func (w *heldWork) entries(after, to uint64) (_ []*pb.Entry, err error) {
 }
 
 // mayHold reports whether a Work may wait for a save.
-func (a *applier) mayHold(w *replica.Work) bool {
-	in := &a.comparer
+func (in *comparer) mayHold(w *replica.Work) bool {
+	a := in.applier
 	if !in.promised && len(in.saves) == 0 {
 		return false
 	}
@@ -125,8 +127,8 @@ func (a *applier) mayHold(w *replica.Work) bool {
 	return nobodyWaits && w.OnlyWrites && a.machine != nil && !a.absorption.stranded
 }
 
-func (a *applier) hold(w *replica.Work) {
-	in := &a.comparer
+func (in *comparer) hold(w *replica.Work) {
+	a := in.applier
 	in.held, in.heldWeight = append(in.held, heldWork{Work: w}), in.heldWeight+w.Weight
 	a.group.host.comparisons.heldBytes.Add(w.Weight)
 	a.awaitingSave.Add(int64(w.Last.Index + 1 - w.First))
@@ -137,57 +139,58 @@ func (in *comparer) lastHeardFrom(leader keyspace.NodeID, term uint64) bool {
 	return leader == in.leader && term == in.term
 }
 
-func (a *applier) hearFromLeader(m *saveMessage) {
-	in, h := &a.comparer, a.group.host
+func (in *comparer) hearFromLeader(m *saveMessage) {
+	h := in.applier.group.host
 	if h.cfg.Runtime.Now() < in.backoffUntil {
 		return
 	}
 	if m.term != in.term {
-		a.forgetSaves()
+		in.forgetSaves()
 	}
 	in.term, in.leader, in.promised = m.term, m.node, m.kind == saveFollowed
 	if m.save == nil {
 		return
 	}
-	a.noteBusy()
+	in.noteBusy()
 	place, _ := slices.BinarySearchFunc(in.saves, m, func(x, y *saveMessage) int {
 		return cmp.Compare(x.save.To.Index, y.save.To.Index)
 	})
 	in.saves = slices.Insert(in.saves, place, m)
 	h.comparisons.messageBytes.Add(m.weight())
 	if len(in.saves) > maxWaitingSaves {
-		a.takeFirstSave()
+		in.takeFirstSave()
 	}
 }
 
-func (a *applier) takeFirstSave() *apply.Save {
-	m := a.comparer.saves[0]
-	a.comparer.saves = slices.Delete(a.comparer.saves, 0, 1)
-	a.group.host.comparisons.messageBytes.Add(-m.weight())
+func (in *comparer) takeFirstSave() *apply.Save {
+	m := in.saves[0]
+	in.saves = slices.Delete(in.saves, 0, 1)
+	in.applier.group.host.comparisons.messageBytes.Add(-m.weight())
 	return m.save
 }
 
 // forgetSaves drops the saves that wait, and the promise of more.
-func (a *applier) forgetSaves() {
-	for a.comparer.promised = false; len(a.comparer.saves) > 0; {
-		a.takeFirstSave()
+func (in *comparer) forgetSaves() {
+	for in.promised = false; len(in.saves) > 0; {
+		in.takeFirstSave()
 	}
 }
 
-func (a *applier) backOff() {
-	cfg := &a.group.host.cfg
-	a.comparer.backoffUntil = cfg.Runtime.Now() + backoffPeriods*cfg.shipPeriod()
-	a.forgetSaves()
+func (in *comparer) backOff() {
+	cfg := &in.applier.group.host.cfg
+	in.backoffUntil = cfg.Runtime.Now() + backoffPeriods*cfg.shipPeriod()
+	in.forgetSaves()
 }
 
 // advanceHeld applies the held entries that saves have come for, and the rest too unless they may go on waiting.
-func (a *applier) advanceHeld() error {
-	in, h := &a.comparer, a.group.host
-	if err := a.useSaves(); err != nil || a.machine == nil {
+func (in *comparer) advanceHeld() error {
+	a := in.applier
+	h := a.group.host
+	if err := in.useSaves(); err != nil || a.machine == nil {
 		return err
 	}
 	if !in.lastHeardFrom(a.group.leaderNode(), a.group.term.Load()) {
-		a.forgetSaves()
+		in.forgetSaves()
 	}
 	if len(in.held) == 0 {
 		return nil
@@ -195,11 +198,11 @@ func (a *applier) advanceHeld() error {
 	lateAt := in.held[0].Committed + 2*h.cfg.shipPeriod() + savePatience
 	if in.promised && in.heardAllBefore >= lateAt {
 		h.cfg.Observer.Event(observe.SaveLate, a.group.id)
-		a.backOff()
+		in.backOff()
 	}
 	hasRoom := in.heldWeight < h.cfg.ApplyBytes && h.comparisons.heldBytes.Load() < h.comparisons.limitBytes
 	if !in.promised || !hasRoom {
-		return a.executeHeld(in.lastHeld())
+		return in.executeHeld(in.lastHeld())
 	}
 	if in.alarmAt == 0 {
 		in.alarmAt = lateAt
@@ -208,12 +211,15 @@ func (a *applier) advanceHeld() error {
 	return nil
 }
 
+// noteAlarm is told that the lateSaveAlarm has come through the applier's queue.
+func (in *comparer) noteAlarm() { in.heardAllBefore, in.alarmAt = in.alarmAt, 0 }
+
 // applyHeld brings the state up to all that has been committed and queued so far.
-func (a *applier) applyHeld() error {
-	if err := a.useSaves(); err != nil || len(a.comparer.held) == 0 || a.machine == nil {
+func (in *comparer) applyHeld() error {
+	if err := in.useSaves(); err != nil || len(in.held) == 0 || in.applier.machine == nil {
 		return err
 	}
-	return a.executeHeld(a.comparer.lastHeld())
+	return in.executeHeld(in.lastHeld())
 }
 
 func (in *comparer) lastHeld() uint64 { return in.held[len(in.held)-1].Last.Index }
@@ -226,16 +232,17 @@ func (in *comparer) holds(id raftlog.EntryID) bool {
 }
 
 // useSaves goes through the saves whose entries have all come.
-func (a *applier) useSaves() error {
-	for in := &a.comparer; len(in.saves) > 0 && a.machine != nil; {
+func (in *comparer) useSaves() error {
+	a := in.applier
+	for len(in.saves) > 0 && a.machine != nil {
 		end := in.saves[0].save.To
 		isPast := end.Index <= a.machine.Meta().Applied.Index
 		if !isPast && !in.holds(end) {
 			return nil
 		}
-		if save := a.takeFirstSave(); !isPast {
-			if err := a.useSave(save); errors.Is(err, apply.ErrDiverged) {
-				a.dispute(err)
+		if save := in.takeFirstSave(); !isPast {
+			if err := in.useSave(save); errors.Is(err, apply.ErrDiverged) {
+				in.dispute(err)
 			} else if err != nil {
 				return err
 			}
@@ -246,8 +253,9 @@ func (a *applier) useSaves() error {
 }
 
 // useSave takes the machine to the end of a save, whose last entry is held.
-func (a *applier) useSave(save *apply.Save) error {
-	if err := a.executeHeld(save.To.Index); err != nil {
+func (in *comparer) useSave(save *apply.Save) error {
+	a := in.applier
+	if err := in.executeHeld(save.To.Index); err != nil {
 		return err
 	}
 	a.group.host.cfg.Observer.Event(observe.SaveAudited, a.group.id)
@@ -255,8 +263,9 @@ func (a *applier) useSave(save *apply.Save) error {
 }
 
 // executeHeld executes the held entries up to an index.
-func (a *applier) executeHeld(to uint64) error {
-	for in := &a.comparer; a.machine.Meta().Applied.Index < to; {
+func (in *comparer) executeHeld(to uint64) error {
+	a := in.applier
+	for a.machine.Meta().Applied.Index < to {
 		w := &in.held[0]
 		entries, err := w.entries(a.machine.Meta().Applied.Index, to)
 		if err != nil {
@@ -265,14 +274,14 @@ func (a *applier) executeHeld(to uint64) error {
 		if err := a.execute(w.Work, entries); err != nil {
 			return err
 		}
-		a.handBackHeld()
+		in.handBackHeld()
 	}
 	return nil
 }
 
 // handBackHeld returns to the replica each held Work whose entries have all been applied.
-func (a *applier) handBackHeld() {
-	in := &a.comparer
+func (in *comparer) handBackHeld() {
+	a := in.applier
 	for len(in.held) > 0 && in.held[0].Last.Index <= a.machine.Meta().Applied.Index {
 		w := in.held[0].Work
 		in.held = slices.Delete(in.held, 0, 1)
@@ -285,33 +294,34 @@ func (a *applier) handBackHeld() {
 }
 
 // dispute tells the leader that its state differs from ours. We keep ours, and the replicas then vote by checksum.
-func (a *applier) dispute(why error) {
-	g, in := a.group, &a.comparer
+func (in *comparer) dispute(why error) {
+	g := in.applier.group
 	g.host.cfg.Logger.Error("a replica differs from its leader", "range", g.id, "leader", in.leader, "error", why)
 	g.host.cfg.Observer.Event(observe.SaveDisputed, g.id)
 	g.sendSaveMessage(in.leader, saveDisputed, in.term, nil)
-	a.backOff()
+	in.backOff()
 }
 
 // noteBusy remembers that the range's saves are being shipped, by this replica or to it, until the next is overdue.
-func (a *applier) noteBusy() {
-	cfg := &a.group.host.cfg
-	a.comparer.busyUntil = cfg.Runtime.Now() + 2*cfg.shipPeriod() + savePatience
+func (in *comparer) noteBusy() {
+	cfg := &in.applier.group.host.cfg
+	in.busyUntil = cfg.Runtime.Now() + 2*cfg.shipPeriod() + savePatience
 }
 
-func (a *applier) wasBusy() bool { return a.group.host.cfg.Runtime.Now() < a.comparer.busyUntil }
+func (in *comparer) wasBusy() bool { return in.applier.group.host.cfg.Runtime.Now() < in.busyUntil }
 
 // askNewLeader asks for saves at once, if the range was busy enough for them under its last leader.
-func (a *applier) askNewLeader() {
-	if g := a.group; a.wasBusy() && g.follows() {
+func (in *comparer) askNewLeader() {
+	if g := in.applier.group; in.wasBusy() && g.follows() {
 		g.sendSaveMessage(g.leaderNode(), savesWanted, g.term.Load(), nil)
 	}
 }
 
 // reviewLoad asks the leader for its saves, if the range and the node are busy. A save has a fixed cost, and it is on a
 // busy node that most writes would build on a damaged row before the next routine checksum.
-func (a *applier) reviewLoad() {
-	g, h, in := a.group, a.group.host, &a.comparer
+func (in *comparer) reviewLoad() {
+	a := in.applier
+	g, h := a.group, a.group.host
 	now, period := h.cfg.Runtime.Now(), h.cfg.shipPeriod()
 	elapsed := now - in.reviewedAt
 	if elapsed < period || a.machine == nil {

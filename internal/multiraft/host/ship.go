@@ -91,10 +91,10 @@ func (a *applier) takeMessage(m *saveMessage) {
 	switch {
 	case a.machine == nil:
 	case !fromFollower && a.comparer.lastHeardFrom(m.node, m.term): // though that term may be over
-		a.hearFromLeader(m)
+		a.comparer.hearFromLeader(m)
 	case m.term != g.term.Load():
 	case !fromFollower && g.leaderNode() == m.node:
-		a.hearFromLeader(m)
+		a.comparer.hearFromLeader(m)
 	case g.leaderNode() != h.self.Node:
 	case m.kind == savesWanted:
 		a.subscribe(m)
@@ -159,7 +159,7 @@ func (a *applier) subscribe(m *saveMessage) {
 	until := cfg.Runtime.Now() + leasePeriods*cfg.shipPeriod() + savePatience
 	s.subscribers = append(s.subscribers, subscriber{m.node, until})
 	s.term = m.term
-	a.noteBusy()
+	a.comparer.noteBusy()
 	a.machine.OnSave(a.ship)
 	if isNew := len(s.subscribers) > before; isNew {
 		const forOthers = 20 * time.Millisecond // followers that ask a new leader together share that save
