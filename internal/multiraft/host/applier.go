@@ -292,13 +292,13 @@ func (a *applier) ring(which alarm) error {
 	case lateSaveAlarm:
 		a.comparer.noteAlarm()
 	case transferAlarm:
-		return a.shipNow()
+		return a.shipping.shipNow()
 	case leaderAlarm:
 		a.comparer.askNewLeader()
-		if err := a.shipNow(); err != nil {
+		if err := a.shipping.shipNow(); err != nil {
 			return err
 		}
-		a.stopShipping()
+		a.shipping.stop()
 	}
 	return a.comparer.advanceHeld()
 }

@@ -89,7 +89,7 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 	g.stepper = sched.NewSerial(h.pools.step, g.step)
 	g.verifier.group, g.departure.group = g, g
 	g.applier.group, g.applier.machine = g, m
-	g.applier.comparer.applier = &g.applier
+	g.applier.comparer.applier, g.applier.shipping.applier = &g.applier, &g.applier
 	// A neighbour that replays a merge, or an offer of a snapshot, may ask for these before this group has started.
 	g.applier.shared.Store(m.Shared())
 	g.applier.applied.Store(meta.Applied.Index)

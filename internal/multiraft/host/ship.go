@@ -97,9 +97,9 @@ func (a *applier) takeMessage(m *saveMessage) {
 		a.comparer.hearFromLeader(m)
 	case g.leaderNode() != h.self.Node:
 	case m.kind == savesWanted:
-		a.subscribe(m)
+		a.shipping.subscribe(m)
 	case m.kind == saveDisputed:
-		a.settleDispute()
+		a.shipping.settleDispute()
 	}
 }
 
@@ -126,6 +126,8 @@ func areSmall(bytes, writes int64) bool {
 
 // shipping is what a leader knows of the followers that compare its saves. It belongs to the apply worker.
 type shipping struct {
+	applier *applier
+
 	term        uint64
 	subscribers []subscriber
 	// weight is that of the entries since the last save. A follower's replica gives its apply worker no more than
@@ -143,13 +145,13 @@ type subscriber struct {
 func (s *shipping) active() bool { return len(s.subscribers) > 0 }
 
 // subscribe saves soon for a new subscriber, which can compare only Metas until it has come to the end of some save.
-func (a *applier) subscribe(m *saveMessage) {
-	s, cfg := &a.shipping, &a.group.host.cfg
+func (s *shipping) subscribe(m *saveMessage) {
+	a, cfg := s.applier, &s.applier.group.host.cfg
 	if _, isMember := a.machine.Meta().Range.On(m.node); !isMember {
 		return
 	}
 	if s.term != m.term {
-		a.stopShipping()
+		s.stop()
 	}
 	if !s.active() {
 		a.saveAt = 0 // the alarm that is set may be too late
@@ -160,7 +162,7 @@ func (a *applier) subscribe(m *saveMessage) {
 	s.subscribers = append(s.subscribers, subscriber{m.node, until})
 	s.term = m.term
 	a.comparer.noteBusy()
-	a.machine.OnSave(a.ship)
+	a.machine.OnSave(s.ship)
 	if isNew := len(s.subscribers) > before; isNew {
 		const forOthers = 20 * time.Millisecond // followers that ask a new leader together share that save
 		a.saveIn(forOthers)
@@ -171,23 +173,24 @@ func (a *applier) subscribe(m *saveMessage) {
 func (g *group) Transferring() { g.applier.queue(job{alarm: transferAlarm}) }
 
 // shipNow sends the subscribers all that is unsaved, so that whichever of them leads next holds no entries.
-func (a *applier) shipNow() error {
-	if !a.shipping.active() {
+func (s *shipping) shipNow() error {
+	if !s.active() {
 		return nil
 	}
-	return a.machine.Save()
+	return s.applier.machine.Save()
 }
 
-func (a *applier) stopShipping() {
-	a.shipping.subscribers, a.shipping.weight = nil, 0
-	if a.machine != nil {
-		a.machine.OnSave(nil)
+func (s *shipping) stop() {
+	s.subscribers, s.weight = nil, 0
+	if machine := s.applier.machine; machine != nil {
+		machine.OnSave(nil)
 	}
 }
 
 // ship sends a save that the machine has just packed.
-func (a *applier) ship(save *apply.Save) {
-	g, s, now := a.group, &a.shipping, a.group.host.cfg.Runtime.Now()
+func (s *shipping) ship(save *apply.Save) {
+	a := s.applier
+	g, now := a.group, a.group.host.cfg.Runtime.Now()
 	largest := max(save.Bytes(), save.Load.EntryBytes)
 	worthwhile := areSmall(largest, save.Load.Writes) && largest <= maxShippedBytes
 	remaining := s.subscribers[:0]
@@ -204,15 +207,15 @@ func (a *applier) ship(save *apply.Save) {
 	}
 	s.subscribers, s.weight, a.saveAt = remaining, 0, 0
 	if !s.active() {
-		a.stopShipping()
+		s.stop()
 	}
 }
 
 // settleDispute has the replicas compare their checksums, so that the one which is outvoted is rebuilt. It may be ours.
-func (a *applier) settleDispute() {
-	h := a.group.host
-	if now := h.cfg.Runtime.Now(); now >= a.shipping.nextDisputeAt {
-		a.shipping.nextDisputeAt = now + disputeGap
-		h.verify(a.group.id, false, true, func(Verdict, error) {})
+func (s *shipping) settleDispute() {
+	g, h := s.applier.group, s.applier.group.host
+	if now := h.cfg.Runtime.Now(); now >= s.nextDisputeAt {
+		s.nextDisputeAt = now + disputeGap
+		h.verify(g.id, false, true, func(Verdict, error) {})
 	}
 }
