@@ -285,7 +285,7 @@ func TestAnEmptiedNodeKeepsItsIDAndPublishesItsStore(t *testing.T) {
 	self, emptied := c.nodes[1].cfg.Self, files{}
 	self.Store.Disk = 99
 	w, took := c.apply(2, self.Addr)
-	if w.Node != 1 || took < successionSilence || took > successionSilence+time.Second || w.Save(emptied) != nil {
+	if w.Node != 1 || took < replacementSilence || took > replacementSilence+time.Second || w.Save(emptied) != nil {
 		t.Fatalf("welcomed as n%d after %v", w.Node, took)
 	}
 	c.down = true
@@ -323,7 +323,7 @@ func TestAnEmptyFolderIsAdmittedThoughItsRangesTakeLongToRead(t *testing.T) {
 	c.run(10 * time.Second)
 	c.distance, c.nodes[1].dead = 50*time.Millisecond, true
 	w, wait := Welcome{}, 20*time.Second
-	for end := c.now + wait; w.Node == 0 && c.now < end; c.run(successionReadTimeout + time.Second) {
+	for end := c.now + wait; w.Node == 0 && c.now < end; c.run(replacementReadTimeout + time.Second) {
 		c.nodes[2].Admit(Profile{Addr: c.nodes[1].cfg.Self.Addr, Store: keyspace.StoreID{Disk: 99}}, func(got Welcome, _ error) { w = got })
 	}
 	if ranges := c.nodes[2].RangeCount(); w.Node != 1 || ranges < 20_000 {

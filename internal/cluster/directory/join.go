@@ -81,7 +81,7 @@ func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 	case d.checkNewcomer(p) != nil:
 		done(Welcome{}, d.checkNewcomer(p))
 	case ok:
-		d.succeed(known, p, done)
+		d.replace(known, p, done)
 	default:
 		d.joins.enqueue(applicant{p, done})
 	}
@@ -230,7 +230,7 @@ func (s *joinHandler) enqueue(a applicant) {
 func (s *joinHandler) serve(p Profile) {
 	fleet := s.d.Fleet()
 	if n, ok := s.d.predecessor(p); ok {
-		s.d.succeed(n, p, s.finish)
+		s.d.replace(n, p, s.finish)
 		return
 	}
 	id := keyspace.NodeID(1)

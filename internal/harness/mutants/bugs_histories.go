@@ -28,7 +28,7 @@ var _ = register([]bug{
 		{"multiraft/host/excuses.go", "return e.GivenTo == ours && e.Replica == other", "return false"},
 	}},
 	{name: "any-seed-replaces-a-folder", unit: "cluster/directory", edits: []edit{
-		{"cluster/directory/succession.go", " || !d.isOddOneOut(w)", ""},
+		{"cluster/directory/replacement.go", " || !d.isOddOneOut(w)", ""},
 	}},
 	{name: "clone-at-home-is-believed-in-time", edits: []edit{
 		{"cluster/directory/doubts.go", "if ranElsewhere {", "if ranElsewhere && false {"},

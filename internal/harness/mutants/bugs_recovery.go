@@ -52,10 +52,10 @@ var _ = register([]bug{
 		{"server/core/core.go", "err != nil && !c.cfg.Moved", "err != nil && false"},
 	}},
 	{name: "empty-folder-succeeds-at-once", edits: []edit{
-		{"cluster/directory/succession.go", "d.readAll(d.readsOf(n.ID),", "d.readAll(nil,"},
+		{"cluster/directory/replacement.go", "d.readAll(d.readsOf(n.ID),", "d.readAll(nil,"},
 	}},
-	{name: "succession-asks-only-the-directory", edits: []edit{
-		{"cluster/directory/succession.go", "unreplicated) && !r.IsDirectory()", "unreplicated) && false"},
+	{name: "replacement-asks-only-the-directory", edits: []edit{
+		{"cluster/directory/replacement.go", "unreplicated) && !r.IsDirectory()", "unreplicated) && false"},
 	}},
 	{name: "log-salted-with-disk-id", unit: "storage/datadir", edits: []edit{
 		{"storage/datadir/store.go", "Salt: s.label.LogSalt", "Salt: s.label.Store.Disk"},

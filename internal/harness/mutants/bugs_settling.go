@@ -3,8 +3,8 @@ package main
 // These bugs keep a cluster from settling after its faults, or have it give up a sound node.
 var _ = register([]bug{
 	{name: "old-folder-replaces-its-witness", edits: []edit{
-		{"cluster/directory/succession.go", "len(d.Disputes()) < 2", "false"},
-		{"cluster/directory/succession.go", "; !isLeftBehind", "; false && !isLeftBehind"},
+		{"cluster/directory/replacement.go", "len(d.Disputes()) < 2", "false"},
+		{"cluster/directory/replacement.go", "; !isLeftBehind", "; false && !isLeftBehind"},
 	}},
 	{name: "witness-cannot-publish", edits: []edit{
 		{"cluster/directory/incarnations.go", "neighbour != 0", "false"},
@@ -14,7 +14,7 @@ var _ = register([]bug{
 		{"cluster/directory/incarnations.go", "&& d.cfg.AwaitsAnswerFrom(node)", "&& false"},
 	}},
 	{name: "recovering-witness-replaces-the-folder", edits: []edit{
-		{"cluster/directory/succession.go", " || d.cfg.AwaitsAnswerFrom(p.Node)", ""},
+		{"cluster/directory/replacement.go", " || d.cfg.AwaitsAnswerFrom(p.Node)", ""},
 	}},
 	{name: "frozen-node-vouches-at-once", edits: []edit{
 		{"cluster/recovery/proposal.go", "min(c.silenceOf(p.silent), s.watched)", "c.silenceOf(p.silent)"},

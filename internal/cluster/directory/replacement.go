@@ -13,21 +13,21 @@ import (
 )
 
 const (
-	// successionSilence is how long a node must have been silent before an empty folder at its address is taken for it.
-	successionSilence = 2 * time.Second
-	// successionReadTimeout is how long its ranges have to answer. The applicant waits a little longer, and so hears why it is refused.
-	successionReadTimeout = 3 * time.Second
+	// replacementSilence is how long a node must have been silent before an empty folder at its address is taken for it.
+	replacementSilence = 2 * time.Second
+	// replacementReadTimeout is how long its ranges have to answer. The applicant waits a little longer, and so hears why it is refused.
+	replacementReadTimeout = 3 * time.Second
 	// replaceableFor is how long their answers count. Many ranges, or far ones, answer only in time for the applicant's next asking.
 	replaceableFor = 10 * time.Second
 	// readsAtOnce bounds the reads under way for one applicant.
 	readsAtOnce = 256
 )
 
-// succeed gives an applicant a node's id, once that node is silent and its ranges are served without it.
+// replace gives an applicant a node's id, once that node is silent and its ranges are served without it.
 //
-// The successor begins a later incarnation, which turns the node's own folder into an old copy. That folder may only be
+// The replacement begins a later incarnation, which turns the node's own folder into an old copy. That folder may only be
 // waiting to be mounted, and an old copy can answer nobody's recovery request, so no range may still have need of it.
-func (d *Directory) succeed(n Node, p Profile, done func(Welcome, error)) {
+func (d *Directory) replace(n Node, p Profile, done func(Welcome, error)) {
 	if n.Store.Disk == p.Store.Disk && n.Addr == p.Addr {
 		done(d.welcome(n.ID), nil) // it was admitted before, and the answer was lost
 		return
@@ -69,7 +69,7 @@ func (d *Directory) ranApart(p Profile) bool {
 // acceptReplacement takes a seed's offer, unless it is the seed that seems to be in the wrong. A node that works with
 // its neighbours never gives way, and one that has just started first gives them time to be heard.
 func (d *Directory) acceptReplacement(w Welcome, seed Profile) {
-	hasListened := d.cfg.Runtime.Now() >= d.openedAt+successionSilence
+	hasListened := d.cfg.Runtime.Now() >= d.openedAt+replacementSilence
 	contradicted := d.hears(seed.Node) || d.addresses.movesLive(seed.Addresses, d.cfg.Self.ID) != 0
 	if !hasListened || contradicted || !d.Outnumbered() || !d.isOddOneOut(w) {
 		return
@@ -111,9 +111,9 @@ func (d *Directory) isOddOneOut(offer Welcome) bool {
 
 // doWithout welcomes an applicant in a node's place, if that node is silent and its ranges are served without it.
 func (d *Directory) doWithout(n Node, p Profile, done func(Welcome, error)) {
-	if !d.silent(n.ID, successionSilence) {
+	if !d.silent(n.ID, replacementSilence) {
 		done(Welcome{}, fmt.Errorf("%s has the address or the disk of n%d, which may be running elsewhere; "+
-			"it takes that node's place only once that has been silent for %v", p.Addr, n.ID, successionSilence))
+			"it takes that node's place only once that has been silent for %v", p.Addr, n.ID, replacementSilence))
 		return
 	}
 	if until, ok := d.replaceable.Load(p.Store.Disk); ok && d.cfg.Runtime.Now() < until.(time.Duration) {
@@ -121,14 +121,14 @@ func (d *Directory) doWithout(n Node, p Profile, done func(Welcome, error)) {
 		return
 	}
 	var answer sync.Once
-	d.cfg.Runtime.After(successionReadTimeout, func() {
+	d.cfg.Runtime.After(replacementReadTimeout, func() {
 		answer.Do(func() {
 			done(Welcome{}, fmt.Errorf("%s has the address of n%d and an empty folder, but some ranges are not served without n%[2]d's data; "+
 				"if its disk is not mounted, mount it and start the node again, and otherwise see larch status", p.Addr, n.ID))
 		})
 	})
 	d.readAll(d.readsOf(n.ID), func() {
-		if d.silent(n.ID, successionSilence) {
+		if d.silent(n.ID, replacementSilence) {
 			d.replaceable.Store(p.Store.Disk, d.cfg.Runtime.Now()+replaceableFor)
 			answer.Do(func() { done(d.welcome(n.ID), nil) })
 		}
