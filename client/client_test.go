@@ -130,25 +130,25 @@ func TestANewClientAndAnIdleOneStampWithTheLatestTick(t *testing.T) {
 
 func TestEveryWriteAppliesOnceThroughALeadersDeath(t *testing.T) {
 	const writes = 20_000
-	applied, leader, dying := map[command.Token]int64{}, keyspace.NodeID(2), make(chan struct{})
+	applied, leader, dying := map[command.Nonce]int64{}, keyspace.NodeID(2), make(chan struct{})
 	f := newFake(t, func(node keyspace.NodeID, c *command.Call) {
 		if node != leader {
 			c.Leader = leader
 			c.Finish(command.Redirect)
 			return
 		}
-		if applied[c.Token] != 0 && !c.Resent {
-			t.Errorf("a second copy of %v is not marked as resent", c.Token)
+		if applied[c.Nonce] != 0 && !c.Resent {
+			t.Errorf("a second copy of %v is not marked as resent", c.Nonce)
 		}
-		if applied[c.Token] == 0 {
-			applied[c.Token] = int64(len(applied) + 1)
+		if applied[c.Nonce] == 0 {
+			applied[c.Nonce] = int64(len(applied) + 1)
 		}
 		if node == 2 && len(applied) == writes/2 { // applied, but never answered
 			leader = 3
 			close(dying)
 			return
 		}
-		answer(c, command.Result{N: applied[c.Token]})
+		answer(c, command.Result{N: applied[c.Nonce]})
 	})
 	answers := make([]int64, writes)
 	var waiting sync.WaitGroup

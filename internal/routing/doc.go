@@ -8,7 +8,7 @@
 //   - cartdriver sends the writes that carts owe their lines, and cartaudit checks that carts and lines agree.
 //   - cut chooses the moment of an export, and settles the carts that were then under way.
 //
-// A write is given a token and a stamp before it is first sent. Every retry repeats both, so it applies at most once.
+// A write is given a nonce and a stamp before it is first sent. Every retry repeats both, so it applies at most once.
 //
 // # Retries
 //

@@ -19,9 +19,9 @@ const (
 	MaxRequestBytes = 3 << 20
 )
 
-// Token identifies a request across our own retries of it. Senders draw Sender
+// Nonce identifies a request across our own retries of it. Senders draw Sender
 // at random and count Serial up.
-type Token struct{ Sender, Serial uint64 }
+type Nonce struct{ Sender, Serial uint64 }
 
 // Credential names an access token by its record in the directory. It is revoked once that has a later epoch. The zero Credential is none.
 //
@@ -69,7 +69,7 @@ type Request struct {
 
 	// The rest matters only for writes.
 
-	Token Token
+	Nonce Nonce
 	// Stamp is a tick that had been heard when the write reached Larch. Every copy has the same one.
 	// A range refuses a stamp below its horizon, and so need not remember the write for ever; see package ticks.
 	Stamp ticks.Tick

@@ -22,7 +22,7 @@ func TestARequestHasOneGetAndThatAfterItsWrites(t *testing.T) {
 	}
 }
 
-// On full disks such a request stores no token, and a later copy may do what the first was refused.
+// On full disks such a request stores no nonce, and a later copy may do what the first was refused.
 func TestTheFirstAnswerToAMixedRequestDoesNotBind(t *testing.T) {
 	if q := (Request{Commands: []Command{{Op: Del}, {Op: Extend}}}); q.AnswerBinds() {
 		t.Error("it binds")

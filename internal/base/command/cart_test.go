@@ -44,7 +44,7 @@ func TestABadCommandOnACartIsToldWhatToMend(t *testing.T) {
 	}
 }
 
-// The last release reads a token, a stamp and flags after every op from Set on.
+// The last release reads a nonce, a stamp and flags after every op from Set on.
 func TestALaterReadIsEncodedLikeAWrite(t *testing.T) {
 	encode := func(op Op) []byte { return (&Request{Key: "k", Commands: []Command{{Op: op, N: 1}}}).Append(nil) }
 	if read, write := encode(CartScan), encode(Incr); len(read) != len(write) {

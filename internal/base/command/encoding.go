@@ -44,7 +44,7 @@ func bit(present bool, b byte) byte {
 	return 0
 }
 
-// hasWriteFields reports whether q's encoding ends with a token, a stamp and flags. That of a later read has them too,
+// hasWriteFields reports whether q's encoding ends with a nonce, a stamp and flags. That of a later read has them too,
 // since the last release takes every op from Set on for a write. A node of that release can then refuse the read as
 // unknown. Otherwise it would drop the whole message as malformed, with all the other calls in it.
 func (q *Request) hasWriteFields() bool {
@@ -63,7 +63,7 @@ func (q *Request) Append(b []byte) []byte {
 		b = q.Commands[i].Append(b)
 	}
 	if q.hasWriteFields() {
-		b = wire.Uint(wire.Fixed(b, q.Token.Sender), q.Token.Serial)
+		b = wire.Uint(wire.Fixed(b, q.Nonce.Sender), q.Nonce.Serial)
 		b = append(wire.Uint(b, q.Stamp), bit(q.Resent, isResent))
 	}
 	return b
@@ -82,7 +82,7 @@ func (q *Request) Read(r *wire.Reader) {
 		q.Commands[i].read(r)
 	}
 	if q.hasWriteFields() {
-		q.Token = Token{Sender: r.Fixed(), Serial: r.Uint()}
+		q.Nonce = Nonce{Sender: r.Fixed(), Serial: r.Uint()}
 		q.Stamp = ticks.Tick(r.Uint())
 		flags := r.Byte()
 		if q.Resent = flags&isResent != 0; flags >= unknownRequestFlags {

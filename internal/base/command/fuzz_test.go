@@ -46,7 +46,7 @@ func FuzzRequest(f *testing.F) {
 			}
 		}
 	},
-		&Request{Key: "k", Commands: []Command{{Op: Set, If: IfEqual, Value: "v", Expect: "e"}, {Op: Get}}, Token: Token{1, 2}, Stamp: 7},
+		&Request{Key: "k", Commands: []Command{{Op: Set, If: IfEqual, Value: "v", Expect: "e"}, {Op: Get}}, Nonce: Nonce{1, 2}, Stamp: 7},
 		&Request{Key: "k", Commands: []Command{{Op: Reserve, ID: "h", N: 1, M: 1000}}, Resent: true},
 		&Request{Commands: []Command{{Op: Scan, End: "z", N: 5}}},
 		loadOf("a", "c", "a", "b", "c"),

@@ -33,13 +33,13 @@ var _ = register([]bug{
 	{name: "warm-up-takes-damaged-page", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/serve.go", " || r.verify(rd, number, data) != nil", ""},
 	}},
-	{name: "restart-forgets-unseen-tokens", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/remembered.go", "m.shared.lastUnseenToken.Store(uint64(m.meta.LastToken))", ""},
+	{name: "restart-forgets-unseen-nonces", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/remembered.go", "m.shared.lastUnseenNonce.Store(uint64(m.meta.LastNonce))", ""},
 	}},
-	{name: "merge-forgets-unseen-tokens", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/merge.go", "m.noteUnseenTokens()", ""},
+	{name: "merge-forgets-unseen-nonces", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/merge.go", "m.noteUnseenNonces()", ""},
 	}},
-	{name: "token-answers-later-stamp", unit: "statemachine/apply", edits: []edit{
+	{name: "nonce-answers-later-stamp", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/remembered.go", "stored.Tick < call.Stamp", "false"},
 	}},
 	{name: "odd-filter-is-folded", unit: "storage/sortedrun", edits: []edit{

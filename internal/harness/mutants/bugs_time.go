@@ -47,7 +47,7 @@ var _ = register([]bug{
 	{name: "child-has-no-horizon", edits: []edit{
 		{"statemachine/apply/admin.go", "right.Bytes /= 2", "right.Bytes /= 2; right.Horizon = 0"},
 	}},
-	{name: "token-dated-by-leader", edits: []edit{
+	{name: "nonce-dated-by-leader", edits: []edit{
 		{"statemachine/apply/write.go", "m.payload, call.Stamp)", "m.payload, m.meta.Ticks.Now)"},
 	}},
 	{name: "ticks-come-too-fast", edits: []edit{

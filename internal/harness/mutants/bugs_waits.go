@@ -18,7 +18,7 @@ var _ = register([]bug{
 		{"multiraft/diskspace/vacancy.go", "return v.bytes + v.bytes/8", "return 0"},
 	}},
 	{name: "bar-is-not-stored", unit: "harness/sim", edits: []edit{
-		{"statemachine/apply/bar.go", "m.dedup.PutUntil(m.nameToken(call), barRecord, call.Stamp)", ""},
+		{"statemachine/apply/bar.go", "m.dedup.PutUntil(m.nameNonce(call), barRecord, call.Stamp)", ""},
 	}},
 	{name: "bars-take-room-for-sales", unit: "harness/sim", edits: []edit{
 		{"multiraft/replica/proposer.go", "p.roomForBars = !low", "p.roomForBars = true"},

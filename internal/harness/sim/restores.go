@@ -149,8 +149,8 @@ func compareRestored(restored *rollforward.Range, held statedb.Image) error {
 			}))
 		}
 		for _, name := range slices.Sorted(maps.Keys(values)) {
-			isToken := tree == statedb.IDs && statedb.IsTokenName([]byte(name)) // which serves only the old routers
-			if both := values[name]; both[0] != both[1] && !isToken {
+			isNonce := tree == statedb.IDs && statedb.IsNonceName([]byte(name)) // which serves only the old routers
+			if both := values[name]; both[0] != both[1] && !isNonce {
 				return fmt.Errorf("%q of tree %d is %q, and was %q", name, tree, both[0], both[1])
 			}
 		}

@@ -542,7 +542,7 @@ func TestBarsLeaveTheLastOfTheReserveForTheEndsOfHolds(t *testing.T) {
 		w.Run(2 * time.Second)
 		deleteOfNothing := command.Request{
 			Key: "missing", Commands: []command.Command{{Op: command.Del}}, Resent: true,
-			Token: command.Token{Sender: 1, Serial: uint64(serial)}, Stamp: w.Machines[0].Member().Ticks.Reading().Now,
+			Nonce: command.Nonce{Sender: 1, Serial: uint64(serial)}, Stamp: w.Machines[0].Member().Ticks.Reading().Now,
 		}
 		if got := w.ask(w.clients[0], deleteOfNothing); got.Status != step.want {
 			t.Errorf("with %d bytes free, a write in doubt ended %v", step.freeBytes, got.Status)

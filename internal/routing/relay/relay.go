@@ -1,7 +1,7 @@
 // Package relay takes messages round a dead link, by a detour of one hop through a node that reaches both ends.
 //
 // It lies beneath all that nodes say to each other, and passes on whole messages without reading them. So the two ends
-// deal with each other as over a link of their own, and a write keeps its token and its stamp. A message takes one way
+// deal with each other as over a link of their own, and a write keeps its nonce and its stamp. A message takes one way
 // only, and is never repeated.
 //
 // When a node seems silent, it is pinged both directly and through a neighbour. Forwarded requests take the detour only

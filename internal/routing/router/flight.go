@@ -173,7 +173,7 @@ func (r *Router) newFlight(c *command.Call, timeout time.Duration, arrived arriv
 
 // resumes reports whether c is a write that has been submitted before.
 func resumes(c *command.Call) bool {
-	return c.Writes() && (c.Resent || c.Token != command.Token{} && !c.Forward)
+	return c.Writes() && (c.Resent || c.Nonce != command.Nonce{} && !c.Forward)
 }
 
 func (r *Router) admit(w *work, f *Flight) {
@@ -195,9 +195,9 @@ func (r *Router) admit(w *work, f *Flight) {
 	}
 	f.patience = time.Duration(f.largeBytes()) * patiencePerByte
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
-	if c.Writes() && c.Token == (command.Token{}) {
-		r.token.Serial++
-		c.Token = r.token
+	if c.Writes() && c.Nonce == (command.Nonce{}) {
+		r.nonce.Serial++
+		c.Nonce = r.nonce
 		if c.Stamp == 0 {
 			c.Stamp, f.arrival = arrived.heard, arrived
 		}
@@ -550,7 +550,7 @@ func (r *Router) complete(w *work, f *Flight, end outcome) {
 	c := f.call
 	c.Resent = end.status == command.Unknown
 	if !c.Resent {
-		c.Token, c.Stamp = command.Token{}, 0
+		c.Nonce, c.Stamp = command.Nonce{}, 0
 	}
 	f.noteSpent(r.now(w), end)
 	w.finish(c, end)

@@ -172,7 +172,7 @@ func (*finishing) Locate(*command.Request) *keyspace.Descriptor { return nil }
 func (*finishing) Cancel(router.Ticket)                         {}
 
 func (f *finishing) Start(c *command.Call, _ time.Duration) router.Ticket {
-	f.Go(func() { c.Token, c.Stamp, c.Resent = command.Token{}, 0, false })
+	f.Go(func() { c.Nonce, c.Stamp, c.Resent = command.Nonce{}, 0, false })
 	return router.Ticket{}
 }
 

@@ -3,7 +3,7 @@
 // One Router serves the Go client, a node's own APIs and the simulator, so the
 // rules that make our retries safe exist once:
 //
-//   - Every copy of a write has the same Token and the same Stamp. A write that is refused is never stamped again.
+//   - Every copy of a write has the same Nonce and the same Stamp. A write that is refused is never stamped again.
 //   - A copy that was not definitely refused is in doubt. Later copies say so,
 //     and the call can then end only Done, Stale or Unknown.
 //
@@ -84,7 +84,7 @@ type Router struct {
 	_        cpu.CacheLinePad
 	inbox    inbox
 	mu       sync.Mutex
-	token    command.Token // the last one given out
+	nonce    command.Nonce // the last one given out
 	flights  []*Flight     // every unfinished call
 	bytes    int           // in them
 	underWay atomic.Int64  // len(flights), for readers without the lock
@@ -101,7 +101,7 @@ func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxCalls = cmp.Or(cfg.MaxCalls, DefaultMaxCalls)
 	cfg.MaxBytes = cmp.Or(cfg.MaxBytes, DefaultMaxBytes)
-	r := &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}}
+	r := &Router{cfg: cfg, nonce: command.Nonce{Sender: cfg.Runtime.Random() | 1}}
 	r.spare.New = func() any { return new(Flight) }
 	return r
 }
@@ -145,11 +145,11 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 // A Scan or Holds yields one page; see Listing.
 //
 // A write is stamped with the latest tick that has been heard, unless its caller has stamped it.
-// If it ends Unknown it is handed back with its Token, Stamp and Resent set, and
+// If it ends Unknown it is handed back with its Nonce, Stamp and Resent set, and
 // otherwise with them cleared. Submitting it again as it is therefore
 // carries on where it stopped, and cannot apply it twice.
 //
-// A call that has Forward is one copy of a client's, and keeps its Token. Since it too is refused only if all the copies that are made of it were, it ends as one copy would.
+// A call that has Forward is one copy of a client's, and keeps its Nonce. Since it too is refused only if all the copies that are made of it were, it ends as one copy would.
 func (r *Router) Submit(calls []*command.Call) {
 	arrived := r.arrive()
 	w := spareWork.Get().(*work)

@@ -340,7 +340,7 @@ func TestOutcomes(t *testing.T) {
 	}
 }
 
-func TestCopiesShareTokenAndStampAndSayWhenResent(t *testing.T) {
+func TestCopiesShareNonceAndStampAndSayWhenResent(t *testing.T) {
 	w := newWorld(router.Config{}, script(command.Redirect, command.Unknown, command.Unavailable))
 	o := w.submit("a", command.Incr)
 	w.ticks.Hear(w.ticks.Reading().Next())
@@ -353,12 +353,12 @@ func TestCopiesShareTokenAndStampAndSayWhenResent(t *testing.T) {
 	o.want(t, command.Done)
 	first := w.copies[0]
 	for i, c := range w.copies {
-		if c.Token != first.Token || c.Stamp != ticks.First || c.Resent != (i > 1) {
+		if c.Nonce != first.Nonce || c.Stamp != ticks.First || c.Resent != (i > 1) {
 			t.Fatalf("copy %d is %+v; the first was %+v", i, c, first)
 		}
 	}
 	w.Submit([]*command.Call{&o.Call})
-	if again := w.copies[len(w.copies)-1]; again.Token == first.Token || again.Resent || again.Stamp != w.ticks.Reading().Now {
+	if again := w.copies[len(w.copies)-1]; again.Nonce == first.Nonce || again.Resent || again.Stamp != w.ticks.Reading().Now {
 		t.Fatalf("a call used again after its answer went out as %+v", again)
 	}
 }
@@ -390,7 +390,7 @@ func TestStaleIsForAWriteThatWasHeldForTheWindowOrHasBeenResumed(t *testing.T) {
 		o.want(t, want)
 
 		resumed := w.call("a", command.Incr)
-		resumed.Token, resumed.Stamp, resumed.Resent = command.Token{Sender: 1, Serial: 1}, ticks.First, true
+		resumed.Nonce, resumed.Stamp, resumed.Resent = command.Nonce{Sender: 1, Serial: 1}, ticks.First, true
 		w.Submit([]*command.Call{&resumed.Call})
 		w.pass(time.Second)
 		resumed.want(t, command.Stale)

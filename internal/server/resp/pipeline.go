@@ -295,7 +295,7 @@ func (q *keyQueue) pack(now time.Time) {
 	clear(q.Commands)
 	q.login, q.firstTask = q.head.task.login, q.head.task
 	q.Key, q.Commands, q.Credential = q.key, q.Commands[:0], q.login.Credential()
-	q.Token, q.Stamp, q.Resent = command.Token{}, q.head.task.stamp, false
+	q.Nonce, q.Stamp, q.Resent = command.Nonce{}, q.head.task.stamp, false
 	q.Spent = command.Spent{}
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
 	for part := q.head; part != nil && !part.waits() && part.task.login == q.login && len(q.Commands) < command.MaxCommands; part = part.next {

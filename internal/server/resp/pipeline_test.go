@@ -49,7 +49,7 @@ func TestNothingOvertakesAnUnknownWrite(t *testing.T) {
 		call := next(t, held)
 		c.send("SET k queued", "SET marker 1")
 		f.finish(next(t, held)) // so the second write has been read, and waits behind the first
-		call.Token, call.Resent = command.Token{Sender: 1, Serial: 1}, true
+		call.Nonce, call.Resent = command.Nonce{Sender: 1, Serial: 1}, true
 		sent := fmt.Sprint(call.Request)
 		call.Finish(command.Unknown)
 		if got := c.reply() + c.reply() + c.reply(); got != "-UNKNOWN-TRYAGAINOK" {

@@ -197,7 +197,7 @@ func (m *Machine) writeCart(call *command.Call) error {
 	switch {
 	case verdict == carts.Answered:
 		carts.Answer(call, result)
-		m.putToken(call) // the record may keep no trace of this answer, and an earlier copy may still come
+		m.putNonce(call) // the record may keep no trace of this answer, and an earlier copy may still come
 	case verdict == carts.Blocked:
 		waiter, call.Status, call.Cause = call, command.Unavailable, command.Unsettled
 	case r.Settled():

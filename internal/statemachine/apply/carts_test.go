@@ -193,11 +193,11 @@ func TestATokenReachesNoCartWithLinesOutsideItsPrefix(t *testing.T) {
 	n.expectOfCart("s1/cart", command.Command{Op: command.CartCommit, N: 1, Expect: "s"}, "0")
 }
 
-// A commit that is refused leaves no trace in its cart, so only its token can bar a copy that was held up.
+// A commit that is refused leaves no trace in its cart, so only its nonce can bar a copy that was held up.
 func TestALateCopyOfARefusedCommitSellsNothing(t *testing.T) {
 	n := stocked(t, "k")
 	first := n.request("cart", command.Command{Op: command.CartCommit, N: 1})
-	first.Token = command.Token{Sender: 1, Serial: 1}
+	first.Nonce = command.Nonce{Sender: 1, Serial: 1}
 	second := first
 	second.Resent = true
 	n.expect(second, "NOHOLD")

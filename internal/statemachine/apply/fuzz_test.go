@@ -105,11 +105,11 @@ func FuzzRequests(f *testing.F) {
 	} {
 		var singly []byte
 		for i := range seed {
-			q := command.Request{Key: "k\x00", Commands: seed[i : i+1], Token: command.Token{Sender: 1, Serial: uint64(i)}}
+			q := command.Request{Key: "k\x00", Commands: seed[i : i+1], Nonce: command.Nonce{Sender: 1, Serial: uint64(i)}}
 			singly = q.Append(singly)
 		}
 		f.Add(singly)
-		f.Add((&command.Request{Key: "k\x00", Commands: seed, Token: command.Token{Sender: 1}}).Append(singly))
+		f.Add((&command.Request{Key: "k\x00", Commands: seed, Nonce: command.Nonce{Sender: 1}}).Append(singly))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		steady, restless := newSubject(t), newSubject(t)

@@ -259,13 +259,13 @@ func TestTheChangesAddUpToEveryTree(t *testing.T) {
 				}
 			}))
 		}
-		if stored := n.pairsButTokens(); len(stored) == 0 || !maps.Equal(stored, replayed) {
+		if stored := n.pairsButNonces(); len(stored) == 0 || !maps.Equal(stored, replayed) {
 			t.Errorf("seed %d: the range has\n%q\nand its changes make\n%q", seed, stored, replayed)
 		}
 	}
 }
 
-func (n *node) pairsButTokens() map[string]string {
+func (n *node) pairsButNonces() map[string]string {
 	pairs := map[string]string{}
 	for _, m := range n.machines {
 		for _, tree := range []statedb.Tree{statedb.Rows, statedb.IDs, statedb.Carts} {
@@ -273,8 +273,8 @@ func (n *node) pairsButTokens() map[string]string {
 			must(n.t, err)
 			must(n.t, view.Each(tree, func(name, value []byte) {
 				key, _ := statedb.SplitName(name)
-				tokens := strings.TrimRight(string(statedb.TokenName(nil, key, 0, 0)), "\x00")
-				if tree != statedb.IDs || !strings.HasPrefix(string(name), tokens) {
+				nonces := strings.TrimRight(string(statedb.NonceName(nil, key, 0, 0)), "\x00")
+				if tree != statedb.IDs || !strings.HasPrefix(string(name), nonces) {
 					pairs[fmt.Sprintf("%d %q", tree, name)] = string(value)
 				}
 			}))

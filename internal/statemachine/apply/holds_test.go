@@ -224,7 +224,7 @@ func TestOnFullDisksOnlyWhatFreesSomethingLeavesADedupRecord(t *testing.T) {
 		t.Helper()
 		n.now++
 		q := n.request(key, command.Command{Op: op, ID: id})
-		q.Token, q.Resent = command.Token{Sender: 1, Serial: uint64(n.now)}, true
+		q.Nonce, q.Resent = command.Nonce{Sender: 1, Serial: uint64(n.now)}, true
 		n.expect(q, want)
 	}
 	send("k", command.Commit, "hold", "0")
@@ -280,15 +280,15 @@ func TestOnFullDisksEachCommandOfARequestIsJudgedByItself(t *testing.T) {
 	n.expect(n.request("k", add("restock", 5)), "5")
 	n.expect(n.request("k", reserve), "3")
 	n.full = true
-	send := func(token uint64, resent bool, want string, commands ...command.Command) {
+	send := func(nonce uint64, resent bool, want string, commands ...command.Command) {
 		t.Helper()
-		reply := n.send(command.Request{Key: "k", Commands: commands, Stamp: tickAt(n.now), Token: command.Token{Sender: 1, Serial: token}, Resent: resent})
+		reply := n.send(command.Request{Key: "k", Commands: commands, Stamp: tickAt(n.now), Nonce: command.Nonce{Sender: 1, Serial: nonce}, Resent: resent})
 		var got []command.Status
 		for i := range commands {
 			got = append(got, reply.StatusOf(i))
 		}
 		if fmt.Sprint(got) != want {
-			t.Errorf("request %d: got %v, want %s", token, got, want)
+			t.Errorf("request %d: got %v, want %s", nonce, got, want)
 		}
 	}
 	extend, unknown := command.Command{Op: command.Extend, ID: reserve.ID, M: 1}, command.Command{Op: command.Release, ID: "unknown"}

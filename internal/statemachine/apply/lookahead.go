@@ -106,8 +106,8 @@ func (a *Lookahead) add(s *Shared, call *command.Call) {
 			a.addName(trees, statedb.IDs, statedb.Name(a.name, key, c.ID))
 		}
 	}
-	if call.Token != (command.Token{}) && s.mayHaveToken(call) {
-		a.addName(trees, statedb.IDs, statedb.TokenName(a.name, key, call.Token.Sender, call.Token.Serial))
+	if call.Nonce != (command.Nonce{}) && s.mayHaveNonce(call) {
+		a.addName(trees, statedb.IDs, statedb.NonceName(a.name, key, call.Nonce.Sender, call.Nonce.Serial))
 	}
 }
 

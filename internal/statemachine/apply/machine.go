@@ -46,7 +46,7 @@ type Env struct {
 	// OnRecords is fed every change of the directory range.
 	OnRecords func(records []command.Record, version uint64)
 
-	tokens dedup.TokenStamps // of all that the machines have stored
+	nonces dedup.NonceStamps // of all that the machines have stored
 }
 
 // Machine is one replica's state: what the store has as of its last save, and the changes of the entries since.
@@ -97,7 +97,7 @@ func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range) *Machine {
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees}
 	m.shared.clock.Store(int64(meta.Clock))
-	m.noteUnseenTokens()
+	m.noteUnseenNonces()
 	m.shared.hasEmbedded.Store(meta.HasEmbedded)
 	m.shared.origin.Store(math.MaxInt64 / 2) // no read comes before the first Backdate
 	m.shared.current.Store(meta.Range)

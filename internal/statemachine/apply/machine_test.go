@@ -38,7 +38,7 @@ func work(n *node, seed uint64, between func()) (answers []string) {
 		q := n.request(keys[k], command.Command{
 			Op: ops[r.IntN(len(ops))], ID: fmt.Sprint(r.IntN(6)), N: 1 + r.Int64N(2), M: 1 + 4000*r.Int64N(2), Value: fmt.Sprint(i),
 		})
-		q.Token = command.Token{Sender: 1, Serial: uint64(i)}
+		q.Nonce = command.Nonce{Sender: 1, Serial: uint64(i)}
 		if i > 0 && r.IntN(5) == 0 {
 			q = sent[i-1-r.IntN(min(i, 80))]
 			q.Resent = true
@@ -253,7 +253,7 @@ func TestACopyThatWasHeldUpIsNeverAppliedTwice(t *testing.T) {
 	for _, c := range []command.Command{add("id", 1), {Op: command.Incr, N: 1}} {
 		n := newNode(t, 1<<20)
 		q := n.request("k", c)
-		q.Token = command.Token{Sender: 1, Serial: 1}
+		q.Nonce = command.Nonce{Sender: 1, Serial: 1}
 		n.expect(q, "1")
 		for q.Resent = true; n.now < window; n.pass(window / 10) {
 			n.expect(q, "1")
@@ -287,7 +287,7 @@ func TestAScanStopsAtTheRangesEndAndSaysWhereToGoOn(t *testing.T) {
 func TestReadsBetweenWritesAreAnsweredAsTheyFirstWere(t *testing.T) {
 	n := newNode(t, 1<<20)
 	q := n.request("k", add("first", 5))
-	q.Commands, q.Token = append(q.Commands, counts, add("second", 1), counts), command.Token{Sender: 1}
+	q.Commands, q.Nonce = append(q.Commands, counts, add("second", 1), counts), command.Nonce{Sender: 1}
 	must(t, q.Validate())
 	answers := func() (got []int64) {
 		for _, result := range n.send(q).Results {

@@ -96,7 +96,7 @@ func (m *Machine) merge(header entry.Header, terms *entry.MergeTerms) (Effect, e
 	m.meta = merged
 	m.shared.hasEmbedded.Store(merged.HasEmbedded)
 	m.dedup.NoteAbsorbed(&right.dedup)
-	m.noteUnseenTokens()
+	m.noteUnseenNonces()
 	m.showClock()
 	m.noteSaved(&m.meta)
 	m.event(observe.MergeCommitted)
@@ -129,7 +129,7 @@ func mergedMeta(left, right *statedb.Meta) statedb.Meta {
 	merged.Expiries = calendar.Union(left.Expiries, right.Expiries)
 
 	// To raise any of these only refuses more, or looks for more, so the higher is safe for both.
-	merged.Horizon, merged.LastToken = max(left.Horizon, right.Horizon), max(left.LastToken, right.LastToken)
+	merged.Horizon, merged.LastNonce = max(left.Horizon, right.Horizon), max(left.LastNonce, right.LastNonce)
 	merged.Logical, merged.Floor = max(left.Logical, right.Logical), max(left.Floor, right.Floor)
 	merged.Confirmed = max(left.Confirmed, right.Confirmed)
 	merged.LostIn = max(left.LostIn, right.LostIn)

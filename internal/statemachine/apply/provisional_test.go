@@ -33,7 +33,7 @@ func TestANewValueBesideAnUndecidedCreditIsToldToTryAgain(t *testing.T) {
 		n := newNode(t, 1<<20).switchedTo(format)
 		n.credit("new", 1000, 5)
 		refused := n.request("new", command.Command{Op: command.Incr, N: 1})
-		refused.Token = command.Token{Sender: 1, Serial: 1}
+		refused.Nonce = command.Nonce{Sender: 1, Serial: 1}
 		n.expect(refused, want)
 		n.expect(n.request("new", command.Command{Op: command.Set, Value: "v"}), want)
 		n.credit("new", 2000, 0)

@@ -97,8 +97,8 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	triesVersion := wasSettled && max(r.Tried.Number, r.Change.Number) > tried
 	if triesVersion && r.State == command.CartOpen {
 		m.answerAsker(call.Key, asker, itsAnswer)
-		if r.Asker = (carts.Asker{}); q.Op.Reserves() && call.Token != (command.Token{}) {
-			r.Asker = carts.Asker{Token: call.Token, Stamp: call.Stamp, Sources: q.Op == command.CartSource}
+		if r.Asker = (carts.Asker{}); q.Op.Reserves() && call.Nonce != (command.Nonce{}) {
+			r.Asker = carts.Asker{Nonce: call.Nonce, Stamp: call.Stamp, Sources: q.Op == command.CartSource}
 		}
 	}
 	return result, verdict
@@ -110,10 +110,10 @@ func (m *Machine) answerAsker(cart string, asker carts.Asker, answer command.Res
 	if asker == (carts.Asker{}) || asker.Stamp < m.meta.Horizon || answer.Code == command.NoSpace {
 		return
 	}
-	m.name = statedb.TokenName(m.name[:0], cart, asker.Token.Sender, asker.Token.Serial)
+	m.name = statedb.NonceName(m.name[:0], cart, asker.Nonce.Sender, asker.Nonce.Serial)
 	m.payload = answer.Append(m.payload[:0])
 	m.dedup.PutUntil(m.name, m.payload, asker.Stamp)
-	m.noteToken(asker.Token, asker.Stamp)
+	m.noteNonce(asker.Nonce, asker.Stamp)
 }
 
 // putReceipt stores m.payload under m.name, as a receipt of the record that was loaded last.

@@ -88,7 +88,7 @@ func TestACopyOfAReserveGetsItsAnswerAfterAnotherTabHasGoneOn(t *testing.T) {
 	for quantity, want := range map[int]string{1: "0", 101: "INSUFFICIENT"} {
 		n := stocked(t, "k").switchedToFormat10()
 		slow := n.request("cart", withLines(command.CartReserve, 1, "k", quantity))
-		slow.Token = command.Token{Sender: 1, Serial: 1}
+		slow.Nonce = command.Nonce{Sender: 1, Serial: 1}
 		n.send(slow)
 		n.drive("cart")
 		n.expectOfCart("cart", withLines(command.CartReserve, 2, "k", 2), "0")
@@ -145,7 +145,7 @@ func TestNoOtherCommandAnswersAReserveThatIsUndecided(t *testing.T) {
 			n.send(n.request("cart", withLines(command.CartReserve, 1, "k", quantities[0])))
 			n.drive("cart")
 			reserve := n.request("cart", withLines(command.CartReserve, 2, "k", quantities[1]))
-			reserve.Token = command.Token{Sender: 1, Serial: 1}
+			reserve.Nonce = command.Nonce{Sender: 1, Serial: 1}
 			n.send(reserve)
 			n.send(n.request("cart", other))
 			n.drive("cart")

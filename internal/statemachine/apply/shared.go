@@ -21,8 +21,8 @@ type Shared struct {
 
 	// origin is the local time at which the range's clock, run back from its last entry, would have read zero.
 	origin atomic.Int64
-	// lastToken is Meta.LastToken. A stored token that the node has not noted has no later stamp than lastUnseenToken.
-	lastToken, lastUnseenToken atomic.Uint64
+	// lastNonce is Meta.LastNonce. A stored nonce that the node has not noted has no later stamp than lastUnseenNonce.
+	lastNonce, lastUnseenNonce atomic.Uint64
 	// hasEmbedded is a recent Meta.HasEmbedded.
 	hasEmbedded atomic.Bool
 	_           [4]byte // to fill a cache line

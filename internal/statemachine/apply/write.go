@@ -98,9 +98,9 @@ func (m *Machine) owns(call *command.Call) bool {
 
 // writeOnce runs a request's writes, unless another copy of it has, and then its reads.
 //
-// Two kinds of record in the dedup table keep a write from applying twice. The request's token catches the copies that
+// Two kinds of record in the dedup table keep a write from applying twice. The request's nonce catches the copies that
 // a router sends, and is looked up here. A stock command's id catches its caller's own repeats, which come under new
-// tokens, and is looked up in writeStock. Both are saved in one batch with the row.
+// nonces, and is looked up in writeStock. Both are saved in one batch with the row.
 func (m *Machine) writeOnce(call *command.Call) error {
 	row, err := m.rowToWrite(call.Key)
 	if err != nil {
@@ -117,7 +117,7 @@ func (m *Machine) writeOnce(call *command.Call) error {
 	return nil
 }
 
-// writeFirst runs the writes of a request whose token is new, unless it must be refused.
+// writeFirst runs the writes of a request whose nonce is new, unless it must be refused.
 func (m *Machine) writeFirst(call *command.Call, row *rules.Row) error {
 	did, err := m.runWrites(call, row)
 	switch {
@@ -125,9 +125,9 @@ func (m *Machine) writeFirst(call *command.Call, row *rules.Row) error {
 	case did == wastes:
 		call.Status, call.Results = command.DiskFull, nil
 		m.barIfInDoubt(call)
-	// A token takes space too. Without one, a first copy that freed nothing may as well be run again.
+	// A nonce takes space too. Without one, a first copy that freed nothing may as well be run again.
 	case !m.diskFull, did&frees != 0, call.Resent && did != repeats:
-		m.putToken(call)
+		m.putNonce(call)
 	}
 	return err
 }
@@ -164,12 +164,12 @@ func (m *Machine) effectOnFullDisk(key string, c *command.Command, row *rules.Ro
 	return wastes, err
 }
 
-func (m *Machine) nameToken(call *command.Call) []byte {
-	m.name = statedb.TokenName(m.name[:0], call.Key, call.Token.Sender, call.Token.Serial)
+func (m *Machine) nameNonce(call *command.Call) []byte {
+	m.name = statedb.NonceName(m.name[:0], call.Key, call.Nonce.Sender, call.Nonce.Serial)
 	return m.name
 }
 
-// repeatAnswers gives a call the answers that putToken stored for its first copy.
+// repeatAnswers gives a call the answers that putNonce stored for its first copy.
 func repeatAnswers(call *command.Call, answers []byte) {
 	for r := wire.ReadString(string(answers)); r.More() && len(call.Results) < len(call.Commands); {
 		var result command.Result
@@ -232,19 +232,19 @@ func (m *Machine) writeRow(key string, c *command.Command, row *rules.Row) (resu
 	return result, nil
 }
 
-// putToken stores the answers of a request's writes under its token, if another copy of it would need them.
-func (m *Machine) putToken(call *command.Call) {
-	// The first copy of a lone stock command needs no token. If the command did anything, the record of its id says so,
+// putNonce stores the answers of a request's writes under its nonce, if another copy of it would need them.
+func (m *Machine) putNonce(call *command.Call) {
+	// The first copy of a lone stock command needs no nonce. If the command did anything, the record of its id says so,
 	// and if it did nothing, a later copy may as well try again. An extension leaves no record of its own, but may run
 	// again too, since its ttl counts from whenever it applies.
 	lone := len(call.Results) == 1 && !call.AnswerBinds()
-	if !lone && call.Token != (command.Token{}) {
+	if !lone && call.Nonce != (command.Nonce{}) {
 		m.payload = m.payload[:0]
 		for i := range call.Results {
 			m.payload = call.Results[i].Append(m.payload)
 		}
-		m.dedup.PutUntil(m.nameToken(call), m.payload, call.Stamp)
-		m.noteToken(call.Token, call.Stamp)
+		m.dedup.PutUntil(m.nameNonce(call), m.payload, call.Stamp)
+		m.noteNonce(call.Nonce, call.Stamp)
 	}
 }
 

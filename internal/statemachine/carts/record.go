@@ -87,7 +87,7 @@ type Record struct {
 
 // Asker identifies a request, of which Larch may still send copies. The zero Asker is none.
 type Asker struct {
-	Token   command.Token
+	Nonce   command.Nonce
 	Stamp   ticks.Tick
 	Sources bool // it is a CartSource, whose answer has the lines
 }

@@ -127,7 +127,7 @@ func (r *Record) Append(b []byte, name string, format formats.Version) []byte {
 	packs := format >= formats.V11 || r.WasPacked // a restore can give a range later records than its format
 	head := byte(r.State) | flagIf(r.Embedded, isEmbedded) | flagIf(r.Adopting, isAdopting) | flagIf(packs, isPacked)
 	if b = append(b, head, flags); flags&hasAsker != 0 {
-		b = wire.Uint(wire.Uint(wire.Fixed(b, r.Asker.Token.Sender), r.Asker.Token.Serial), r.Asker.Stamp)
+		b = wire.Uint(wire.Uint(wire.Fixed(b, r.Asker.Nonce.Sender), r.Asker.Nonce.Serial), r.Asker.Stamp)
 	}
 	if flags&hasClaims != 0 {
 		b = r.Claims.append(b)
@@ -386,7 +386,7 @@ func (r *Record) readFields(data string) wire.Reader {
 		in.Fail()
 	}
 	if flags&hasAsker != 0 {
-		r.Asker = Asker{Token: command.Token{Sender: in.Fixed(), Serial: in.Uint()}, Stamp: ticks.Tick(in.Uint())}
+		r.Asker = Asker{Nonce: command.Nonce{Sender: in.Fixed(), Serial: in.Uint()}, Stamp: ticks.Tick(in.Uint())}
 	}
 	if flags&hasClaims != 0 {
 		r.Claims.read(&in)

@@ -6,7 +6,7 @@ import "github.com/larchkv/larch/internal/base/ticks"
 type Agenda struct {
 	unmarked            bool       // some record is covered by no mark
 	firstMark, lastMark ticks.Tick // zero if no record waits for a mark to ripen
-	lastToken           ticks.Tick // zero if the horizon has passed every token
+	lastNonce           ticks.Tick // zero if the horizon has passed every nonce
 }
 
 // Agenda returns the table's. Loads with deadlines are too few to be on it.
@@ -15,8 +15,8 @@ func (t *Table) Agenda() (a Agenda) {
 	if !t.trees.HasIDs() {
 		return a
 	}
-	if meta.LastToken >= meta.Horizon {
-		a.lastToken = meta.LastToken
+	if meta.LastNonce >= meta.Horizon {
+		a.lastNonce = meta.LastNonce
 	}
 	a.unmarked = t.latest >= meta.Forgotten
 	if n := len(meta.Marks); n > 0 && a.unmarked {
@@ -34,5 +34,5 @@ func (a Agenda) Due(heard ticks.Reading) bool {
 	case a.lastMark != 0 && (heard.Ends(a.firstMark) || heard.Hastens(a.lastMark)):
 		return true
 	}
-	return a.lastToken != 0 && a.lastToken < heard.Horizon()
+	return a.lastNonce != 0 && a.lastNonce < heard.Horizon()
 }

@@ -1,11 +1,11 @@
-// Package dedup is a range's deduplication table: the ids and tokens that it has seen, and their answers.
+// Package dedup is a range's deduplication table: the ids and nonces that it has seen, and their answers.
 //
 // A record lies in the range's tree of ids, under a name that begins with its key, so it follows the key through
 // splits, snapshots and checksums. It is dated in one of two ways:
 //
 //   - A caller's id has the time, by the range's clock, at which its command settled or its hold will expire.
 //     It counts until a mark that covers that time has ripened; see package ticks.
-//   - A request's token has the request's stamp, and a load with a deadline has that.
+//   - A request's nonce has the request's stamp, and a load with a deadline has that.
 //     It counts until the horizon passes that tick, and from then on every copy is refused.
 //     A new generation of ticks does not end a deadline; see ticks.Reprieve.
 //

@@ -82,8 +82,8 @@ func TestARecordCountsUntilAMarkThatCoversItHasRipened(t *testing.T) {
 func TestARecordThatIsDatedByATickCountsUntilTheHorizonHasPassedThat(t *testing.T) {
 	f := newFixture(t)
 	stamp := f.directory.Next().Now
-	for f.PutUntil(name, []byte("token"), stamp); f.meta.Horizon <= stamp; f.pass(f.directory.Period()) {
-		f.expect("token", "a copy with that stamp would apply again")
+	for f.PutUntil(name, []byte("nonce"), stamp); f.meta.Horizon <= stamp; f.pass(f.directory.Period()) {
+		f.expect("nonce", "a copy with that stamp would apply again")
 	}
 	f.expect("", "a replica that has compacted the record away would answer differently")
 }

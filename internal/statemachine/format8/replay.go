@@ -91,22 +91,22 @@ func (r *replay) write(call *command.Call) {
 	// Where a request now has a tick, it had a signed number: the cluster time at which it was first sent.
 	issued := time.Duration(call.Stamp>>1) ^ -time.Duration(call.Stamp&1)
 	sent := r.Meta.Clock - (r.now - issued) // the same by the range's clock
-	token := statedb.TokenName(nil, call.Key, call.Token.Sender, call.Token.Serial)
+	nonce := statedb.NonceName(nil, call.Key, call.Nonce.Sender, call.Nonce.Serial)
 	call.Results = nil
 	switch d := r.Meta.Range; {
 	case call.System() != d.IsDirectory() || !d.Contains(call.Key):
 	case call.System():
 		r.ok(r.Publish(call))
 	case issued < r.horizon || issued > r.now+r.tolerance():
-	case len(r.find(token, sent).payload) > 0:
+	case len(r.find(nonce, sent).payload) > 0:
 		row := r.row(call.Key)
 		r.saveRow(call, row, row)
 	case !r.anyRevoked(call, sent):
-		r.writeFirst(call, token, sent)
+		r.writeFirst(call, nonce, sent)
 	}
 }
 
-func (r *replay) writeFirst(call *command.Call, token []byte, sent time.Duration) {
+func (r *replay) writeFirst(call *command.Call, nonce []byte, sent time.Duration) {
 	old := r.row(call.Key)
 	row := old
 	did := r.runWrites(call, &row, sent)
@@ -116,12 +116,12 @@ func (r *replay) writeFirst(call *command.Call, token []byte, sent time.Duration
 	worthRoom := !r.stamp.full || did&frees != 0 || call.Resent && did != repeats
 	isStock := func(c command.Command) bool { return c.Op.Stock() }
 	hasOwnID := len(call.Results) == 1 && !call.Resent && slices.ContainsFunc(call.Commands, isStock)
-	if worthRoom && !hasOwnID && call.Token != (command.Token{}) {
+	if worthRoom && !hasOwnID && call.Nonce != (command.Nonce{}) {
 		var answers []byte
 		for i := range call.Results {
 			answers = call.Results[i].Append(answers)
 		}
-		r.put(token, answers, r.settledAt())
+		r.put(nonce, answers, r.settledAt())
 	}
 	r.saveRow(call, old, row)
 }

@@ -117,7 +117,7 @@ func (r *Range) Finish() (*statedb.Image, error) {
 	forgotten := r.forgotten()
 	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten, forgotten)
 	image.Meta = statedb.Meta{
-		Range: image.Meta.Range, Clock: clock, Forgotten: forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
+		Range: image.Meta.Range, Clock: clock, Forgotten: forgotten, Horizon: old.Horizon, LastNonce: old.LastNonce,
 		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.

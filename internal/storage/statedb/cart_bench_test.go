@@ -203,7 +203,7 @@ type cartShop struct {
 	leads   bool
 	prefix  string
 	random  *rand.Rand
-	serial  uint64                    // of the last token
+	serial  uint64                    // of the last nonce
 	later   map[int][]command.Request // by the second in which they are due
 	entries []*pb.Entry               // of the present second
 	reads   []apply.RowRead
@@ -393,8 +393,8 @@ func (s *cartShop) addEntry(now time.Duration, requests []command.Request) {
 	calls := make([]*command.Call, len(requests))
 	for i, q := range requests {
 		s.serial++
-		q.Stamp, q.Token = tick, command.Token{Sender: s.serial % 48, Serial: s.serial}
-		q.Resent = s.serial%10_000 == 0 // such a copy stores its token
+		q.Stamp, q.Nonce = tick, command.Nonce{Sender: s.serial % 48, Serial: s.serial}
+		q.Resent = s.serial%10_000 == 0 // such a copy stores its nonce
 		calls[i] = &command.Call{Request: q}
 	}
 	header := entry.Header{

@@ -15,7 +15,7 @@ import (
 )
 
 // Change is all that one write did to one key, in every tree. Range.Put notes each pair, and Range.Record makes a Change
-// of those, so nothing can change without one. Only the tokens of requests are left out, since they are of no use
+// of those, so nothing can change without one. Only the nonces of requests are left out, since they are of no use
 // outside their cluster. A View and the Changes that follow it therefore give a range's pairs at any later time.
 type Change struct {
 	Key        string
@@ -146,7 +146,7 @@ func (r *Range) recordedTouches(c *Change, kindAt int) []touch {
 		if invariants.Enabled {
 			c.assertOwns(t.tree, name)
 		}
-		if isToken := t.tree != Rows && name[kindAt] == tokenName; isToken || slices.Contains(recorded, t) {
+		if isNonce := t.tree != Rows && name[kindAt] == nonceName; isNonce || slices.Contains(recorded, t) {
 			continue
 		}
 		if len(value) > 0 {

@@ -93,9 +93,9 @@ func (a *aisle) tradeCarts(second int) []command.Request {
 	for range cartsPerSecond {
 		name := "larchmont/store/0" + strconv.Itoa(a.store) + "/cart/" + a.randomID()
 		then := func(seconds int, c command.Command) {
-			token := command.Token{Sender: uint64(1+a.random.IntN(48)) * math.MaxUint32 * 7919, Serial: uint64(second) * 300}
-			token.Serial += a.random.Uint64N(300)
-			request := command.Request{Key: name, Commands: []command.Command{c}, Token: token, Stamp: ticks.First}
+			nonce := command.Nonce{Sender: uint64(1+a.random.IntN(48)) * math.MaxUint32 * 7919, Serial: uint64(second) * 300}
+			nonce.Serial += a.random.Uint64N(300)
+			request := command.Request{Key: name, Commands: []command.Command{c}, Nonce: nonce, Stamp: ticks.First}
 			a.later[second+seconds] = append(a.later[second+seconds], request)
 		}
 		var lines []byte

@@ -96,7 +96,7 @@ func TestAChangeGivesBackItsFieldsAndPairs(t *testing.T) {
 			r.Put(tree, name, stored)
 			pairs[fmt.Sprint(tree, name)] = string(stored)
 		}
-		r.Put(IDs, TokenName(nil, c.Key, 1, 2), value(Forever))
+		r.Put(IDs, NonceName(nil, c.Key, 1, 2), value(Forever))
 		want, c.Format = append(want, fmt.Sprint(c, pairs)), format
 		r.Record(&c)
 	}

@@ -173,7 +173,7 @@ func TestHoldsThatEndOnAFullDiskGiveBackTheRoomOfTheirRecordsThoughNothingIsForg
 	}
 }
 
-func TestTokensGiveTheirSpaceBackUntouchedOnceTheHorizonHasPassedThem(t *testing.T) {
+func TestNoncesGiveTheirSpaceBackUntouchedOnceTheHorizonHasPassedThem(t *testing.T) {
 	for _, quota := range []int64{1 << 30, 0} {
 		d := newDayOfIDs(t, 0, 0)
 		for i := range 50_000 {
@@ -183,7 +183,7 @@ func TestTokensGiveTheirSpaceBackUntouchedOnceTheHorizonHasPassedThem(t *testing
 		d.put(0, 0, 0)
 		d.mount(d.disk.Copy(), 0)
 		if d.SetPolicy(eager); d.NextCompaction() != nil || d.IDUsage().Bytes < 1<<20 {
-			t.Fatalf("tokens that still count are taken for garbage: %+v", d.IDUsage())
+			t.Fatalf("nonces that still count are taken for garbage: %+v", d.IDUsage())
 		}
 		d.meta.Horizon++
 		must(t, d.Range(2).Save(d.meta))

@@ -206,5 +206,5 @@ func (im *Image) Each(t Tree, since time.Duration, visit func(name, value []byte
 // IsIDName reports whether Name made a name.
 func IsIDName(name []byte) bool { return kindOfName(name) == idName }
 
-// IsTokenName reports whether TokenName made a name.
-func IsTokenName(name []byte) bool { return kindOfName(name) == tokenName }
+// IsNonceName reports whether NonceName made a name.
+func IsNonceName(name []byte) bool { return kindOfName(name) == nonceName }

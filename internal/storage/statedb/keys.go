@@ -83,7 +83,7 @@ const Forever = (1<<42 - 1) * time.Millisecond
 // A name is a key, escaped and terminated so that it sorts as the key does, then one of these, and then the rest.
 const (
 	idName     = 1 // a caller's id
-	tokenName  = 2 // a request's token
+	nonceName  = 2 // a request's nonce
 	expiryName = 3 // the time at which some of the key's holds expire
 	cartName   = 4 // nothing: it is the record of the cart that the key names
 	saleName   = 5 // the version of one of that cart's part sales
@@ -105,9 +105,9 @@ func escape(b []byte, key string) []byte {
 // Name appends the name of an id that is scoped to a key.
 func Name(b []byte, key, id string) []byte { return append(beginName(b, key, idName), id...) }
 
-// TokenName appends the name of a token, which no caller's id can have.
-func TokenName(b []byte, key string, sender, serial uint64) []byte {
-	return wire.Uint(wire.Fixed(beginName(b, key, tokenName), sender), serial)
+// NonceName appends the name of a nonce, which no caller's id can have.
+func NonceName(b []byte, key string, sender, serial uint64) []byte {
+	return wire.Uint(wire.Fixed(beginName(b, key, nonceName), sender), serial)
 }
 
 // ExpiryName appends the name of those of a key's holds that expire at a time, which must be whole milliseconds. Such names sort by time.

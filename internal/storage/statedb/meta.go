@@ -48,8 +48,8 @@ type Meta struct {
 	Reprieve ticks.Reprieve
 	// Marks are what will advance Forgotten, as the horizon passes them.
 	Marks ticks.Marks
-	// LastToken is the highest stamp of any request whose token has been stored.
-	LastToken ticks.Tick
+	// LastNonce is the highest stamp of any request whose nonce has been stored.
+	LastNonce ticks.Tick
 
 	// Logical is the logical time of the range's last write. It never goes back. Both halves of a split begin with it.
 	Logical command.LogicalTime
@@ -106,7 +106,7 @@ const (
 	ticksTag
 	horizonTag
 	markTag // once for each
-	lastTokenTag
+	lastNonceTag
 	logicalTag
 	floorTag
 	estimatedTag
@@ -157,7 +157,7 @@ func (m *Meta) Append(b []byte) []byte {
 	for _, mark := range m.Marks {
 		b = mark.Append(append(b, markTag))
 	}
-	b = wire.OptionalUint(b, lastTokenTag, m.LastToken)
+	b = wire.OptionalUint(b, lastNonceTag, m.LastNonce)
 	b = wire.OptionalUint(b, logicalTag, m.Logical)
 	b = wire.OptionalUint(b, floorTag, m.Floor)
 	b = wire.OptionalUint(b, floorHeldTag, m.FloorHeldUntil)
@@ -247,8 +247,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Reprieve = append(m.Reprieve, ticks.Span{From: ticks.Tick(r.Uint()), To: ticks.Tick(r.Uint())})
 	case markTag:
 		m.Marks = append(m.Marks, ticks.ReadMark(r))
-	case lastTokenTag:
-		m.LastToken = ticks.Tick(r.Uint())
+	case lastNonceTag:
+		m.LastNonce = ticks.Tick(r.Uint())
 	case logicalTag:
 		m.Logical = command.LogicalTime(r.Uint())
 	case floorTag:

@@ -77,7 +77,7 @@ func describe(id keyspace.RangeID, start, end string) *keyspace.Descriptor {
 	return &keyspace.Descriptor{ID: id, Epoch: 1, Span: keyspace.Span{Start: start, End: end}}
 }
 
-// fill gives a range's awkward keys a row, a hold, a token and n dedup records each.
+// fill gives a range's awkward keys a row, a hold, a nonce and n dedup records each.
 func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *Meta {
 	r, stamped := treesOf(t, s, d), append(AppendTimestamp(nil, time.Second), value...)
 	for _, key := range awkward {
@@ -86,7 +86,7 @@ func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *
 		}
 		r.Put(Rows, []byte(key), []byte(value))
 		r.Put(IDs, ExpiryName(nil, key, time.Second), stamped)
-		r.Put(IDs, TokenName(nil, key, 1, 2), stamped)
+		r.Put(IDs, NonceName(nil, key, 1, 2), stamped)
 		for i := range n {
 			r.Put(IDs, Name(nil, key, fmt.Sprint(value, i)), stamped)
 		}
@@ -178,7 +178,7 @@ func TestNamesFollowTheirKeys(t *testing.T) {
 			for _, at := range awkward {
 				for _, span := range []keyspace.Span{{End: at}, {Start: at}} {
 					b, want := IDs.Bounds(span), span.Contains(key)
-					if b.contain(name) != want || b.contain(TokenName(nil, key, 0, 0)) != want || b.contain(ExpiryName(nil, key, time.Hour)) != want {
+					if b.contain(name) != want || b.contain(NonceName(nil, key, 0, 0)) != want || b.contain(ExpiryName(nil, key, time.Hour)) != want {
 						t.Errorf("a name of the key %q is on the wrong side of %v", key, span)
 					}
 				}

@@ -44,7 +44,7 @@ func (s *story) connect(line) string {
 
 // keepCopy stamps a call as a node's router would, and keeps it for late-copy.
 func (s *story) keepCopy(call *command.Call, stamper *cluster.Machine) {
-	call.Token, call.Stamp = command.Token{Sender: 1, Serial: s.Uint64()}, stamper.Member().Ticks.Reading().Now
+	call.Nonce, call.Stamp = command.Nonce{Sender: 1, Serial: s.Uint64()}, stamper.Member().Ticks.Reading().Now
 	s.kept = call.Request
 }
 

@@ -192,7 +192,7 @@ func (s *story) send(l line, c command.Command) string {
 		call.Finish(command.Unavailable) // as the APIs of a frozen node do
 	} else if via != nil {
 		via.Do(func(m *core.Member) {
-			call.Token, call.Stamp = command.Token{Sender: 1, Serial: s.Uint64()}, m.Ticks.Reading().Now
+			call.Nonce, call.Stamp = command.Nonce{Sender: 1, Serial: s.Uint64()}, m.Ticks.Reading().Now
 			m.Host.Submit([]*command.Call{call})
 		})
 	} else if l.HasArg("staged") {

@@ -188,7 +188,7 @@ func (r *request) attempt() {
 	if r.viaNode != nil {
 		r.via = r.viaNode()
 	}
-	r.Token, r.Stamp, r.Resent, r.resumed, r.since = command.Token{}, 0, false, false, c.Now()
+	r.Nonce, r.Stamp, r.Resent, r.resumed, r.since = command.Nonce{}, 0, false, false, c.Now()
 	r.submit()
 }
 

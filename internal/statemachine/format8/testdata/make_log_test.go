@@ -153,7 +153,7 @@ func (g *logMaker) request(d *keyspace.Descriptor) command.Request {
 		q.Resent = g.oneIn(2)
 		return q
 	}
-	q := command.Request{Key: g.key(d), Token: command.Token{Sender: 1, Serial: uint64(len(g.sent))}}
+	q := command.Request{Key: g.key(d), Nonce: command.Nonce{Sender: 1, Serial: uint64(len(g.sent))}}
 	q.IssuedAt, q.Resent = g.now, g.oneIn(10)
 	if g.oneIn(3) {
 		q.IssuedAt += 2*time.Second - g.upTo(window*3/2)

@@ -9,29 +9,29 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 )
 
-// increment returns a request that stores its token.
+// increment returns a request that stores its nonce.
 func (n *node) increment(key string, serial uint64) command.Request {
 	q := n.request(key, command.Command{Op: command.Incr, N: 1})
-	q.Token = command.Token{Sender: 1, Serial: serial}
+	q.Nonce = command.Nonce{Sender: 1, Serial: serial}
 	return q
 }
 
-func TestAStoredTokenHasFewOthersLookedUp(t *testing.T) {
+func TestAStoredNonceHasFewOthersLookedUp(t *testing.T) {
 	n := oneStore(t)
 	stored := n.increment("counter", 0)
 	n.expect(stored, "1")
 	shared, lookedUp := n.machines[0].Shared(), 0
 	for serial := range uint64(1000) {
-		if shared.mayHaveToken(&command.Call{Request: n.increment("counter", serial)}) {
+		if shared.mayHaveNonce(&command.Call{Request: n.increment("counter", serial)}) {
 			lookedUp++
 		}
 	}
 	if n.expect(stored, "1"); lookedUp > 3 {
-		t.Errorf("%d tokens of a thousand would be looked up", lookedUp)
+		t.Errorf("%d nonces of a thousand would be looked up", lookedUp)
 	}
 }
 
-func TestATokenIsFoundByANodeThatDidNotSeeItStored(t *testing.T) {
+func TestANonceIsFoundByANodeThatDidNotSeeItStored(t *testing.T) {
 	n := oneStore(t)
 	stored := n.increment("counter", 0)
 	n.expect(stored, "1")
@@ -43,7 +43,7 @@ func TestATokenIsFoundByANodeThatDidNotSeeItStored(t *testing.T) {
 	n.expect(stored, "1")
 }
 
-func TestATokenIsFoundAfterItsRangeHasMergedIntoOneThatHadNone(t *testing.T) {
+func TestANonceIsFoundAfterItsRangeHasMergedIntoOneThatHadNone(t *testing.T) {
 	n := oneStore(t)
 	n.split("m")
 	stored := n.increment("sales", 0)
@@ -57,8 +57,8 @@ func TestATokenIsFoundAfterItsRangeHasMergedIntoOneThatHadNone(t *testing.T) {
 	n.expect(stored, "1")
 }
 
-// A node that has restarted looks up more tokens than one that has not, and must come to the same state.
-func TestReplicasAgreeAboutATokenThatComesAgainWithALaterStamp(t *testing.T) {
+// A node that has restarted looks up more nonces than one that has not, and must come to the same state.
+func TestReplicasAgreeAboutANonceThatComesAgainWithALaterStamp(t *testing.T) {
 	for format, want := range map[formats.Version]int{formats.V10: 1, formats.V11: 2} {
 		for _, restarts := range []bool{false, true} {
 			n := newRecordingNode(t).switchedTo(format)
