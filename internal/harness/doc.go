@@ -37,7 +37,7 @@
 //
 // # What the simulator checks
 //
-//   - Throughout: no term is won twice, and no key has two owners. Log marks are in order, and checksums agree. etcd's
+//   - Throughout: no term is won twice, and no key has two owners. Log indexes are in order, and checksums agree. etcd's
 //     raft agrees with the fast paths.
 //   - After the faults: within 60 s every range takes a write and every replica applies it. Within three more minutes
 //     every range has all its voters.

@@ -47,7 +47,7 @@
 //
 // Each replica trims for itself: when 10,000 entries are due, or when the node wants its oldest segments back. It keeps
 // what a member seen in the last ten minutes still lacks, for as long as the log is within its 2 GiB. Trimming only
-// moves a mark. Another worker recycles segments that nothing pins, and a range with nothing to trim rewrites its few
+// moves an index. Another worker recycles segments that nothing pins, and a range with nothing to trim rewrites its few
 // bytes of state at the head of the log, so that it pins nothing old.
 //
 // # Elections and returns

@@ -25,7 +25,7 @@
 //   - The window is lengthened: it applies at once, to all the ids that are still remembered.
 //   - The window is shortened: it applies to them too, ten periods later. By then no write that arrived under the old
 //     window can apply. Below a minute, an idle Go client may have one write refused.
-//   - larch recover founds the directory anew: the count begins a higher generation. Ranges void their marks, and so
+//   - larch recover founds the directory anew: the count begins a higher generation. Ranges void their pegs, and so
 //     keep their ids for another window. Imports' deadlines pass.
 //
 // # What a merged range takes
@@ -33,7 +33,7 @@
 //   - The clock: the earlier, once the slower has leapt by whole tenths of a second into the tenth of the faster. Its
 //     live holds and open carts are postponed by the leap. No hold ends early or comes back, and none is late by 0.1 s.
 //     Close clocks need no leap.
-//   - Marks: at each tick, what both sides' marks cover. One side's mark says nothing of the other's ids.
+//   - Pegs: at each tick, what both sides' pegs cover. One side's peg says nothing of the other's ids.
 //   - What is forgotten, or trimmed from the history: the lower, with a sector for the keys that had the higher.
 //     Nothing goes early, and nothing comes back on the replicas that still store it.
 //   - The horizon, logical time and the floor: the higher. That only refuses more.

@@ -8,8 +8,8 @@
 //     the id window arrives before tick e + window.
 //  2. Nobody hears a tick before it exists, so the repeat's stamp is below e + window. If it waited
 //     outside a socket that Larch did not read, its Gate adds less than the slack to that.
-//  3. A Mark that covers the command's record has read its tick after the command settled, so it is such an e.
-//  4. The record goes only when the horizon has passed the mark's tick, the window and the slack.
+//  3. A Peg that covers the command's record has read its tick after the command settled, so it is such an e.
+//  4. The record goes only when the horizon has passed the peg's tick, the window and the slack.
 //
 // So the repeat finds the record or is refused. No two clocks are compared.
 package ticks
@@ -114,7 +114,7 @@ func (r Reading) WithWindow(window time.Duration) Reading {
 }
 
 // NextGeneration returns the reading with which a directory must begin if it may have lost ticks. It is above all
-// of r's generation, whoever has heard them. Counting on from an old copy would let a mark take an early tick.
+// of r's generation, whoever has heard them. Counting on from an old copy would let a peg take an early tick.
 func (r Reading) NextGeneration() Reading {
 	first := FirstOf(r.Now.Generation() + 1)
 	return Reading{Now: first, Window: r.Window, Since: first}
@@ -142,9 +142,9 @@ func (r Reading) reach() time.Duration {
 	return r.Window + r.Window/driftParts + slackPeriods*r.Period()
 }
 
-// Retention is about the longest that a healthy range keeps an id. Its last before an idle spell takes one more mark.
+// Retention is about the longest that a healthy range keeps an id. Its last before an idle spell takes one more peg.
 func (r Reading) Retention() time.Duration {
-	return r.markSpacing() + r.reach() + (horizonPeriods+2)*r.Period()
+	return r.pegSpacing() + r.reach() + (horizonPeriods+2)*r.Period()
 }
 
 // Append encodes r, always in the same number of bytes.

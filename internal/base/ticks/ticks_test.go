@@ -10,12 +10,12 @@ import (
 var windows = []time.Duration{MinWindow, 7 * time.Second, 10 * time.Minute, DefaultWindow, MaxWindow}
 
 // The directory counts, changes its window and is founded anew, at random. A range sees only some of its readings.
-// Whenever a mark ripens, every stamp that a timely repeat can have must be below the horizon.
-func TestNoMarkRipensWhileATimelyRepeatCouldBeAccepted(t *testing.T) {
+// Whenever a peg ripens, every stamp that a timely repeat can have must be below the horizon.
+func TestNoPegRipensWhileATimelyRepeatCouldBeAccepted(t *testing.T) {
 	ripened := 0
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		reading, marks, horizon := Founding(windows[seed%3]), Marks(nil), Tick(0)
+		reading, pegs, horizon := Founding(windows[seed%3]), Pegs(nil), Tick(0)
 		type made struct {
 			Reading
 			at time.Duration // in real time, which the range's clock keeps too
@@ -31,7 +31,7 @@ func TestNoMarkRipensWhileATimelyRepeatCouldBeAccepted(t *testing.T) {
 			default:
 				now += reading.Period()
 				if luck < 50 { // at the last moment before the tick
-					marks = marks.With(reading.Mark(now))
+					pegs = pegs.With(reading.Peg(now))
 				}
 				reading = reading.Next()
 			}
@@ -39,7 +39,7 @@ func TestNoMarkRipensWhileATimelyRepeatCouldBeAccepted(t *testing.T) {
 				continue
 			}
 			var settled time.Duration
-			settled, marks = marks.Ripen(reading)
+			settled, pegs = pegs.Ripen(reading)
 			if horizon = max(horizon, reading.Horizon()); settled == 0 {
 				continue
 			}
@@ -52,34 +52,34 @@ func TestNoMarkRipensWhileATimelyRepeatCouldBeAccepted(t *testing.T) {
 		}
 	}
 	if ripened < 1000 {
-		t.Errorf("only %d marks ripened", ripened)
+		t.Errorf("only %d pegs ripened", ripened)
 	}
 }
 
-func TestAnIDGoesWithinItsRetentionAndFewMarksAreKept(t *testing.T) {
+func TestAnIDGoesWithinItsRetentionAndFewPegsAreKept(t *testing.T) {
 	for _, window := range windows {
-		reading, marks, forgotten := Founding(window), Marks(nil), time.Duration(0)
+		reading, pegs, forgotten := Founding(window), Pegs(nil), time.Duration(0)
 		for now := time.Duration(0); now < 3*reading.Retention(); now, reading = now+reading.Period(), reading.Next() {
-			if len(marks) == 0 || reading.MarkDue(marks.Last()) {
-				marks = marks.With(reading.Mark(now))
+			if len(pegs) == 0 || reading.PegDue(pegs.Last()) {
+				pegs = pegs.With(reading.Peg(now))
 			}
-			ripe, unripe := marks.Ripen(reading)
-			if forgotten, marks = max(forgotten, ripe), unripe; now-forgotten > reading.Retention() || len(marks) >= maxMarks {
-				t.Fatalf("with a window of %v, ids are kept for %v by %d marks", window, now-forgotten, len(marks))
+			ripe, unripe := pegs.Ripen(reading)
+			if forgotten, pegs = max(forgotten, ripe), unripe; now-forgotten > reading.Retention() || len(pegs) >= maxPegs {
+				t.Fatalf("with a window of %v, ids are kept for %v by %d pegs", window, now-forgotten, len(pegs))
 			}
 		}
 	}
 }
 
-func TestMarksAreBoundedAndNeverChangedInPlace(t *testing.T) {
-	var marks Marks
-	for tick := range Tick(2 * maxMarks) {
-		shared, before := marks, slices.Clone(marks)
-		if marks = marks.With(Mark{Tick: tick}); !slices.Equal(shared, before) {
-			t.Fatal("the marks of a split's other half have changed")
+func TestPegsAreBoundedAndNeverChangedInPlace(t *testing.T) {
+	var pegs Pegs
+	for tick := range Tick(2 * maxPegs) {
+		shared, before := pegs, slices.Clone(pegs)
+		if pegs = pegs.With(Peg{Tick: tick}); !slices.Equal(shared, before) {
+			t.Fatal("the pegs of a split's other half have changed")
 		}
-		if len(marks) > maxMarks || marks.Last() != tick {
-			t.Fatalf("got %v", marks)
+		if len(pegs) > maxPegs || pegs.Last() != tick {
+			t.Fatalf("got %v", pegs)
 		}
 	}
 }

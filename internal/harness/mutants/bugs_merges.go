@@ -70,8 +70,8 @@ var _ = register([]bug{
 	{name: "merge-turns-clock-past-forgotten", unit: "statemachine/apply", edits: []edit{
 		{applyMerge, "if clock < forgotten {", "if false && clock < forgotten {"},
 	}},
-	{name: "merge-keeps-left-marks", unit: "statemachine/apply", edits: []edit{
-		{applyMerge, "merged.Marks = ticks.Meet(", "_ = ticks.Meet("},
+	{name: "merge-keeps-left-pegs", unit: "statemachine/apply", edits: []edit{
+		{applyMerge, "merged.Pegs = ticks.Meet(", "_ = ticks.Meet("},
 	}},
 	{name: "merge-needs-no-sectors", unit: "statemachine/apply", edits: []edit{
 		{applyMerge, "merged.DropSpentSectors()", "merged.Sectors = nil"},

@@ -10,15 +10,15 @@ var _ = register([]bug{
 		{"routing/router/flight.go", "f.refusal = heldUp",
 			"if now := r.cfg.Ticks.Reading().Now; now > f.call.Stamp { f.call.Stamp = now; r.retry(w, f, nil); return }"},
 	}},
-	{name: "mark-has-a-heard-tick", edits: []edit{
+	{name: "peg-has-a-heard-tick", edits: []edit{
 		{"cluster/ticker/ticker.go", "done(t.cfg.Ticks.Reading(), err)", "done(t.cfg.Ticks.Reading(), nil)"},
 	}},
 	{name: "tick-read-before-clock", edits: []edit{
-		before("multiraft/host/marks.go", "markedAt ticks.Tick", "earlier ticks.Reading"),
-		before("multiraft/host/marks.go", "for _, n := range noted", "read, m.earlier = m.earlier, read"),
+		before("multiraft/host/pegs.go", "peggedAt ticks.Tick", "earlier ticks.Reading"),
+		before("multiraft/host/pegs.go", "for _, n := range noted", "read, m.earlier = m.earlier, read"),
 	}},
-	{name: "mark-covers-unapplied-entry", edits: []edit{
-		{"multiraft/host/marks.go", "a.shared.Load().Clock()", "a.shared.Load().Clock() + time.Second"},
+	{name: "peg-covers-unapplied-entry", edits: []edit{
+		{"multiraft/host/pegs.go", "a.shared.Load().Clock()", "a.shared.Load().Clock() + time.Second"},
 	}},
 	{name: "input-gets-latest-tick", edits: []edit{
 		{"base/ticks/gate.go", " && g.rises[0].bytes <= g.read", ""},
@@ -38,7 +38,7 @@ var _ = register([]bug{
 	{name: "accept-queue-gets-new-gate", edits: []edit{
 		{"base/ticks/gate.go", "return gates.queued", "return gates.future"},
 	}},
-	{name: "marks-have-no-slack", edits: []edit{
+	{name: "pegs-have-no-slack", edits: []edit{
 		{"base/ticks/ticks.go", " + slackPeriods*r.Period()", ""},
 	}},
 	{name: "horizon-refuses-nothing", edits: []edit{
@@ -59,8 +59,8 @@ var _ = register([]bug{
 	{name: "recovered-directory-counts-on", edits: []edit{
 		{"base/ticks/ticks.go", "FirstOf(r.Now.Generation() + 1)", "r.Now + 1"},
 	}},
-	{name: "marks-outlive-their-generation", edits: []edit{
-		{"base/ticks/marks.go", "mark.Generation() < r.Now.Generation()", "false"},
+	{name: "pegs-outlive-their-generation", edits: []edit{
+		{"base/ticks/pegs.go", "peg.Generation() < r.Now.Generation()", "false"},
 	}},
 	{name: "follower-keeps-its-age", edits: []edit{
 		{"multiraft/replica/ready.go", "r.clock.inherit(r.now)", "r.clock.inherit(r.clock.since)"},

@@ -34,6 +34,6 @@
 //	merges         merge on the leader, and absorb on every replica; mergemessages, parking
 //	operations     admin, for splits and changes of members; verify, upgrade, excuses; image, for backups
 //	leaderships    leaderships, which counts and transfers them
-//	housekeeping   janitor, marks, neighbours
+//	housekeeping   janitor, pegs, neighbours
 //	resources      memory, history, health; chores, for the work that takes what callers leave
 package host

@@ -200,7 +200,7 @@ type Host struct {
 	flusher    *upkeep.Flusher   // makes saves durable
 	compactor  *upkeep.Compactor // merges the trees' runs
 	janitor    janitor           // runs the periodic chores
-	marker     marker            // lets ranges forget old ids
+	pegger     pegger            // lets ranges forget old ids
 	merger     merger            // leads the merges of neighbouring ranges
 	disk       *diskspace.Budget
 	history    *retention.Budget
@@ -287,8 +287,8 @@ func Open(cfg Config) (*Host, error) {
 		g.start(true, false)
 	}
 	h.janitor.start(h)
-	h.marker.host = h
-	h.marker.awaitRound()
+	h.pegger.host = h
+	h.pegger.awaitRound()
 	return h, nil
 }
 

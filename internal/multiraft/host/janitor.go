@@ -125,7 +125,7 @@ func (j *janitor) keepLogWithin(budget int64) {
 
 // mayRest reports whether this pass may leave out the chores that visit every replica.
 func (j *janitor) mayRest() bool {
-	const routineSyncs = 4 // between two passes, for checksums and marks
+	const routineSyncs = 4 // between two passes, for checksums and pegs
 	h, before, syncsBefore := j.host, j.activity, j.syncs
 	j.syncs, j.activity = h.cfg.Store.Syncs(), activity{
 		commands: h.counts.commands(), replicas: h.ranges.size(), leaders: h.leaderships.count.Load(),

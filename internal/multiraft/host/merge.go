@@ -136,18 +136,18 @@ func (m *merger) after(d time.Duration, f func()) {
 	m.host.cfg.Runtime.After(d, func() { m.queue.Do(f) })
 }
 
-// inspect asks both machines for their marks, and whether the merge would be quick.
+// inspect asks both machines for their pegs, and whether the merge would be quick.
 func (m *merger) inspect(t *mergeAttempt) {
 	now, next := m.host.cfg.Runtime.Now(), m.then(t, func(t *mergeAttempt) { m.poll(t, readyPeriod, readyPatience) })
 	leftAhead := t.left.applier.shared.Load().ClockAt(now) - t.right.applier.shared.Load().ClockAt(now)
-	t.left.inspect(&t.terms.LeftMark, -leftAhead, func(err error) {
-		t.right.inspect(&t.terms.RightMark, leftAhead, func(other error) { next(cmp.Or(err, other)) })
+	t.left.inspect(&t.terms.LeftPeg, -leftAhead, func(err error) {
+		t.right.inspect(&t.terms.RightPeg, leftAhead, func(other error) { next(cmp.Or(err, other)) })
 	})
 }
 
-// inspect takes the mark of a range whose clock is so far behind its neighbour's, or says why it cannot merge now.
+// inspect takes the peg of a range whose clock is so far behind its neighbour's, or says why it cannot merge now.
 // If that is for its holds, it begins a Skip.
-func (g *group) inspect(mark *ticks.Mark, behind time.Duration, done func(error)) {
+func (g *group) inspect(peg *ticks.Peg, behind time.Duration, done func(error)) {
 	g.applier.do(func() (err error) {
 		machine, isQuick := g.applier.machine, true
 		if machine != nil && behind > closeClocks && !machine.Meta().Skipping.IsPending() {
@@ -168,7 +168,7 @@ func (g *group) inspect(mark *ticks.Mark, behind time.Duration, done func(error)
 		case len(machine.Meta().Sectors) >= maxSectors/2:
 			done(errManySectors)
 		default:
-			*mark = machine.StretchedMark()
+			*peg = machine.StretchedPeg()
 			done(nil)
 		}
 		return err

@@ -52,5 +52,5 @@
 // the state and starts another, exactly as after a crash. So no queued entry,
 // cached term or half-applied change of members can survive a snapshot.
 //
-// Throughout, truncated <= durable <= applied <= committed: see checkMarks.
+// Throughout, truncated <= durable <= applied <= committed: see checkIndexes.
 package replica

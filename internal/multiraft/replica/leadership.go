@@ -55,7 +55,7 @@ type leadership struct {
 	asked         bool          // see TellTime
 
 	toldTick ticks.Tick // the latest that an entry of this term has had
-	mark     ticks.Mark // for the next entry; zero if there is none
+	peg      ticks.Peg  // for the next entry; zero if there is none
 
 	backlogBytes uint64 // the replica's, when it was elected
 
@@ -206,7 +206,7 @@ func (l *leadership) noteMatch(f *follower, index uint64) {
 
 func (l *leadership) noteProposal(h *entry.Header) {
 	l.busy, l.retell, l.asked = true, false, false
-	l.toldTick, l.mark = max(l.toldTick, h.Ticks.Now), ticks.Mark{}
+	l.toldTick, l.peg = max(l.toldTick, h.Ticks.Now), ticks.Peg{}
 	l.unquiesce()
 }
 
@@ -307,7 +307,7 @@ func (l *leadership) timeIsWanted() bool {
 // timeDue returns the local time by which the range needs an entry, even an empty one. It is zero if it needs none.
 func (l *leadership) timeDue() time.Duration {
 	const atOnce = 1
-	if wanted := l.mark.Tick != 0 || l.asked; wanted || l.retell && l.r.due != 0 {
+	if wanted := l.peg.Tick != 0 || l.asked; wanted || l.retell && l.r.due != 0 {
 		return atOnce
 	}
 	return l.r.due
@@ -318,13 +318,13 @@ func (l *leadership) mayTellTime() bool {
 	return l.quorate && !l.transferring() && l.r.applied == l.r.log.Last()
 }
 
-// ProposeMark has a leader log a mark, with the next writes or by itself. A mark may be lost, and a later one will do.
+// ProposePeg has a leader log a peg, with the next writes or by itself. A peg may be lost, and a later one will do.
 //
-// A mark says nothing of the keys that the range has gained since an epoch, at which its clock was noted. So it is
+// A peg says nothing of the keys that the range has gained since an epoch, at which its clock was noted. So it is
 // dropped if a merge has come since then, or may be on its way.
-func (r *Replica) ProposeMark(mark ticks.Mark, epoch uint64) {
+func (r *Replica) ProposePeg(peg ticks.Peg, epoch uint64) {
 	if r.leadership != nil && r.leadership.pastReadBarrier() && r.desc.MergedAt <= epoch {
-		r.leadership.mark = mark
+		r.leadership.peg = peg
 	}
 }
 

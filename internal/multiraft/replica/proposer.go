@@ -161,7 +161,7 @@ func (p *proposer) serve(l *leadership) {
 }
 
 // refuseForSpace turns away the queued writes that no majority has disk space for. Whether
-// the others free anything shows only when they are applied, so their entries are marked.
+// the others free anything shows only when they are applied, so their entries are pegged.
 func (p *proposer) refuseForSpace(l *leadership) {
 	own := p.r.host.Health()
 	p.diskFull = own.ReserveExhausted || l.shortOfSpace()
@@ -262,7 +262,7 @@ func (s *Settings) moment() moment { return moment{s.Clock.Now(), s.Ticks.Readin
 // header returns that of an entry which is proposed now.
 func (p *proposer) header(at *moment) entry.Header {
 	r := p.r
-	h := entry.Header{Elapsed: r.clock.age(r.now), Now: at.clusterTime, Full: p.diskFull, Mark: r.leadership.mark}
+	h := entry.Header{Elapsed: r.clock.age(r.now), Now: at.clusterTime, Full: p.diskFull, Peg: r.leadership.peg}
 	h.RoomForBars = p.diskFull && p.roomForBars
 	if at.ticks.Now > r.leadership.toldTick {
 		h.Ticks = at.ticks

@@ -198,7 +198,7 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	r.election, r.proposer, r.recovery = election{r: r}, proposer{r: r}, recovery{r: r}
 	r.dispatcher, r.trimmer = dispatcher{r: r, last: s.Applied.Index}, trimmer{r: r, durable: r.log.Base().Index}
 	r.leaderFast, r.followerFast = leaderFastPath{r: r}, followerFastPath{r: r}
-	r.checkMarks()
+	r.checkIndexes()
 
 	r.startRaft()
 	r.election.awaitLeader()
@@ -346,7 +346,7 @@ func (r *Replica) Retire(child keyspace.RangeID) {
 // Applied takes back a Work that has been applied.
 func (r *Replica) Applied(w *Work) {
 	r.applied, r.due = w.Last, w.Due
-	r.checkMarks()
+	r.checkIndexes()
 	for _, d := range w.Ranges {
 		r.adopt(d)
 	}
@@ -365,13 +365,13 @@ func (r *Replica) AppliedUpTo(last raftlog.EntryID, due time.Duration) {
 	}
 }
 
-// checkMarks runs at the start, and whenever the applied index or the log's base moves. Trimming past
+// checkIndexes runs at the start, and whenever the applied index or the log's base moves. Trimming past
 // the durable index would discard entries that a restart must replay, and applying past the commit
 // would show a write that may yet be overwritten.
-func (r *Replica) checkMarks() {
-	marks := [...]uint64{r.log.Base().Index, r.trimmer.durable, r.applied.Index, r.dispatcher.last, r.log.Commit, r.log.Last().Index}
-	if !slices.IsSorted(marks[:]) {
-		panic(fmt.Sprintf("%v: truncated, durable, applied, dispatched, committed and last are out of order: %d", r.desc, marks))
+func (r *Replica) checkIndexes() {
+	indexes := [...]uint64{r.log.Base().Index, r.trimmer.durable, r.applied.Index, r.dispatcher.last, r.log.Commit, r.log.Last().Index}
+	if !slices.IsSorted(indexes[:]) {
+		panic(fmt.Sprintf("%v: truncated, durable, applied, dispatched, committed and last are out of order: %d", r.desc, indexes))
 	}
 }
 

@@ -15,7 +15,7 @@ type Status struct {
 	Leader  keyspace.NodeID // zero if none is known
 	Leading bool            // this replica leads, and has a majority in reach
 
-	// The four log marks, in ascending order, and the log's end.
+	// The four log indexes, in ascending order, and the log's end.
 	Truncated, Durable, Applied, Committed, Last uint64
 	LastTerm                                     uint64
 

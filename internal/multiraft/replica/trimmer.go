@@ -83,7 +83,7 @@ func (t *trimmer) trim(to uint64) {
 	r := t.r
 	r.log.Trim(to)
 	r.event(observe.LogTrimmed)
-	r.checkMarks()
+	r.checkIndexes()
 }
 
 func (t *trimmer) vacate(before uint32, keep Keep) *raftlog.Fetch {

@@ -35,10 +35,10 @@ type Range struct {
 	Replicas  []Replica `json:"replicas"`
 }
 
-// Replica is a member of a Range, with its log marks in ascending order.
+// Replica is a member of a Range, with its log indexes in ascending order.
 type Replica struct {
 	Node      keyspace.NodeID `json:"node"`
-	Live      bool            `json:"live"` // it answered; otherwise the marks are zero
+	Live      bool            `json:"live"` // it answered; otherwise the indexes are zero
 	Learner   bool            `json:"learner"`
 	Truncated uint64          `json:"truncated"`
 	Durable   uint64          `json:"durable"`

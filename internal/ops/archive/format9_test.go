@@ -16,9 +16,9 @@ import (
 func TestFormat9NeverRestoresAShorterIDWindowThanItHad(t *testing.T) {
 	s := newSourceOf(t, 0, formats.V9)
 	first := ticks.Founding(time.Minute)
-	s.tell(first, ticks.Mark{})
+	s.tell(first, ticks.Peg{})
 	s.takeBase(s.pass)
-	s.tell(first.WithWindow(72*time.Hour), ticks.Mark{})
+	s.tell(first.WithWindow(72*time.Hour), ticks.Peg{})
 	s.seal()
 	moment, err := s.writer.archive.At(t.Context(), time.Time{})
 	must(t, err)

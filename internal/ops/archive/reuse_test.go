@@ -12,12 +12,12 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// tell gives every range a reading of the ticks, and a mark unless that is zero.
-func (s *source) tell(reading ticks.Reading, mark ticks.Mark) {
+// tell gives every range a reading of the ticks, and a peg unless that is zero.
+func (s *source) tell(reading ticks.Reading, peg ticks.Peg) {
 	s.pass()
 	for _, m := range s.machines {
 		h := s.header()
-		h.Ticks, h.Mark = reading, mark
+		h.Ticks, h.Peg = reading, peg
 		s.commit(m, logentry.AppendWrites(nil, h, nil))
 	}
 }
@@ -25,9 +25,9 @@ func (s *source) tell(reading ticks.Reading, mark ticks.Mark) {
 // forget has the id window pass, so that every range forgets all its ids.
 func (s *source) forget() {
 	reading := ticks.Founding(time.Minute)
-	s.tell(reading, ticks.Mark{Clock: 24 * time.Hour, Tick: reading.Now})
+	s.tell(reading, ticks.Peg{Clock: 24 * time.Hour, Tick: reading.Now})
 	reading.Now += ticks.Tick(time.Hour.Milliseconds())
-	s.tell(reading, ticks.Mark{})
+	s.tell(reading, ticks.Peg{})
 }
 
 func (r *ranges) receiptsOf(cart string) (count int) {

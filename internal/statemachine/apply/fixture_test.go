@@ -144,13 +144,13 @@ func (n *node) commit(m *Machine, data []byte, calls []*command.Call) Effect {
 // tickAt returns the tick at a time of a node. Its directory loses none.
 func tickAt(now time.Duration) ticks.Tick { return ticks.First.Add(now) }
 
-// header has the tick, and a mark that is just old enough to ripen.
+// header has the tick, and a peg that is just old enough to ripen.
 func (n *node) header(m *Machine) entry.Header {
-	marked := max(n.now-window*28/10, 0)
+	pegged := max(n.now-window*28/10, 0)
 	return entry.Header{
 		Elapsed: n.now - m.Meta().Clock, Now: n.now, Full: n.full, History: n.history,
 		Ticks: ticks.Reading{Now: tickAt(n.now), Window: window, Since: ticks.First},
-		Mark:  ticks.Mark{Clock: marked, Tick: tickAt(marked)},
+		Peg:   ticks.Peg{Clock: pegged, Tick: tickAt(pegged)},
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // This file moves a range's clock to that of a merge; calendar.Align says why. Only what has yet to expire is
-// rewritten. Settled ids keep their dates, which the merged marks allow for.
+// rewritten. Settled ids keep their dates, which the merged pegs allow for.
 // A range that has much to rewrite makes a Skip beforehand instead: see skip.go.
 
 const (

@@ -210,8 +210,8 @@ func (m *Machine) advanceTime(h entry.Header) {
 	m.followHint(h.Now)
 	m.dropSpentBoundaries(h)
 	m.followWindow(h)
-	if h.Mark.Tick != 0 {
-		m.dedup.AddMark(h.Mark)
+	if h.Peg.Tick != 0 {
+		m.dedup.AddPeg(h.Peg)
 	}
 	window := m.meta.Ticks.Window
 	m.advanceTicks(h.Ticks, (m.meta.Logical - lastEntry).Duration())

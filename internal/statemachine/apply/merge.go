@@ -60,8 +60,8 @@ func (s *Shared) ClockAt(now time.Duration) time.Duration {
 	return now - time.Duration(s.origin.Load())
 }
 
-// StretchedMark is that of the range's dedup.Table.
-func (m *Machine) StretchedMark() ticks.Mark { return m.dedup.StretchedMark() }
+// StretchedPeg is that of the range's dedup.Table.
+func (m *Machine) StretchedPeg() ticks.Peg { return m.dedup.StretchedPeg() }
 
 // merge takes over the right neighbour. The machine has taken the entry's header already. As in a split, one batch has
 // all of it with the applied index, and the machine shows the new descriptor only once that is committed.
@@ -72,7 +72,7 @@ func (m *Machine) merge(header entry.Header, terms *entry.MergeTerms) (Effect, e
 	}
 	m.event(observe.MergeStarting)
 	right.Close()
-	header.Elapsed, header.Mark = terms.FrozenFor, ticks.Mark{} // those two were about the left range's clock
+	header.Elapsed, header.Peg = terms.FrozenFor, ticks.Peg{} // those two were about the left range's clock
 	right.advanceTime(header)
 	if err := cmp.Or(m.skipAtOnce(), right.skipAtOnce()); err != nil {
 		return Effect{}, err
@@ -111,14 +111,14 @@ func (m *Machine) upgradeTo(format formats.Version) (err error) {
 	return err
 }
 
-// shareTicks brings the dedup tables of two ranges to the same tick, and gives each its mark.
+// shareTicks brings the dedup tables of two ranges to the same tick, and gives each its peg.
 // It returns the highest Forgotten among their keys.
 func (m *Machine) shareTicks(right *Machine, terms *entry.MergeTerms) time.Duration {
 	m.advanceTicks(right.meta.Ticks, 0)
 	right.advanceTicks(m.meta.Ticks, 0)
 	forgotten := max(m.meta.Within(keyspace.Span{}).Forgotten, right.meta.Within(keyspace.Span{}).Forgotten)
-	m.dedup.Stretch(terms.LeftMark, forgotten)
-	right.dedup.Stretch(terms.RightMark, forgotten)
+	m.dedup.Stretch(terms.LeftPeg, forgotten)
+	right.dedup.Stretch(terms.RightPeg, forgotten)
 	return forgotten
 }
 
@@ -137,7 +137,7 @@ func mergedMeta(left, right *statedb.Meta) statedb.Meta {
 
 	// To raise one of these would lose ids or events.
 	merged.Forgotten, merged.Trimmed = min(left.Forgotten, right.Forgotten), min(left.Trimmed, right.Trimmed)
-	merged.Marks = ticks.Meet([2]ticks.Marks{left.Marks, right.Marks}, [2]time.Duration{left.Forgotten, right.Forgotten})
+	merged.Pegs = ticks.Meet([2]ticks.Pegs{left.Pegs, right.Pegs}, [2]time.Duration{left.Forgotten, right.Forgotten})
 	merged.Sectors = slices.Concat(left.Sectors, right.Sectors, []statedb.Sector{
 		{Span: left.Range.Span, Forgotten: left.Forgotten, Trimmed: left.Trimmed},
 		{Span: right.Range.Span, Forgotten: right.Forgotten, Trimmed: right.Trimmed},

@@ -119,13 +119,13 @@ func (w *timeModel) eachKeyWith(key string, visit func(string, *trackedKey)) {
 	}
 }
 
-// header is as a leader makes it, with a mark whenever the range wants one.
+// header is as a leader makes it, with a peg whenever the range wants one.
 func (w *timeModel) header(key string) entry.Header {
 	m := w.replicas[0].owner(key)
 	h := entry.Header{Elapsed: w.now - w.lastEntry[m.meta.Range.ID], Now: w.now, History: time.Hour}
 	h.Ticks = ticks.Reading{Now: tickAt(w.now.Truncate(time.Second)), Window: modelWindow, Since: ticks.First}
 	if w.lastEntry[m.meta.Range.ID] = w.now; m.Agenda().Due(h.Ticks) {
-		h.Mark = h.Ticks.Mark(m.meta.Clock)
+		h.Peg = h.Ticks.Peg(m.meta.Clock)
 	}
 	return h
 }
@@ -206,7 +206,7 @@ func (w *timeModel) mergeWithin(key string, frozenFor time.Duration) {
 	}
 	leader := w.replicas[w.IntN(2)]
 	var terms entry.MergeTerms
-	terms.LeftMark, terms.RightMark = leader.owner(key).StretchedMark(), leader.owner(left.End).StretchedMark()
+	terms.LeftPeg, terms.RightPeg = leader.owner(key).StretchedPeg(), leader.owner(left.End).StretchedPeg()
 	freeze := entry.AdminCommand{Kind: entry.Freeze, Epoch: w.rangeOf(left.End).Epoch}
 	freeze.Freeze = keyspace.Freeze{Left: left.ID, Epoch: left.Epoch}
 	w.commit(left.End, freeze.Append(nil, w.header(left.End)))
@@ -314,7 +314,7 @@ func bothSides(t *testing.T) *timeModel {
 	return w
 }
 
-// The right range's clock has stood still from a mark until that ripened, so it has forgotten right up to its clock.
+// The right range's clock has stood still from a peg until that ripened, so it has forgotten right up to its clock.
 func TestAMergeNeverTurnsTheClockBackPastWhatIsForgotten(t *testing.T) {
 	w := bothSides(t)
 	for _, pause := range []time.Duration{80 * time.Millisecond, time.Second, time.Second, 5 * modelWindow} {
@@ -330,8 +330,8 @@ func TestAMergeNeverTurnsTheClockBackPastWhatIsForgotten(t *testing.T) {
 	w.check("c")
 }
 
-// The left range's mark is about to ripen, and its clock is beyond the date of the right range's newest id.
-func TestOneSidesMarkDoesNotForgetTheOthersIDs(t *testing.T) {
+// The left range's peg is about to ripen, and its clock is beyond the date of the right range's newest id.
+func TestOneSidesPegDoesNotForgetTheOthersIDs(t *testing.T) {
 	w := bothSides(t)
 	w.now += 3 * modelWindow
 	w.deliver("a")

@@ -4,9 +4,9 @@ import "github.com/larchkv/larch/internal/base/ticks"
 
 // Agenda is what a table waits for in order to forget its records. It lets an idle range go without entries meanwhile.
 type Agenda struct {
-	unmarked            bool       // some record is covered by no mark
-	firstMark, lastMark ticks.Tick // zero if no record waits for a mark to ripen
-	lastNonce           ticks.Tick // zero if the horizon has passed every nonce
+	unpegged          bool       // some record is covered by no peg
+	firstPeg, lastPeg ticks.Tick // zero if no record waits for a peg to ripen
+	lastNonce         ticks.Tick // zero if the horizon has passed every nonce
 }
 
 // Agenda returns the table's. Loads with deadlines are too few to be on it.
@@ -18,20 +18,20 @@ func (t *Table) Agenda() (a Agenda) {
 	if meta.LastNonce >= meta.Horizon {
 		a.lastNonce = meta.LastNonce
 	}
-	a.unmarked = t.latest >= meta.Forgotten
-	if n := len(meta.Marks); n > 0 && a.unmarked {
-		a.firstMark, a.lastMark = meta.Marks[0].Tick, meta.Marks.Last()
-		a.unmarked = t.latest >= meta.Marks[n-1].Clock
+	a.unpegged = t.latest >= meta.Forgotten
+	if n := len(meta.Pegs); n > 0 && a.unpegged {
+		a.firstPeg, a.lastPeg = meta.Pegs[0].Tick, meta.Pegs.Last()
+		a.unpegged = t.latest >= meta.Pegs[n-1].Clock
 	}
 	return a
 }
 
-// Due reports whether the range should be given an entry with a mark and the latest tick.
+// Due reports whether the range should be given an entry with a peg and the latest tick.
 func (a Agenda) Due(heard ticks.Reading) bool {
 	switch {
-	case a.unmarked && (a.lastMark == 0 || heard.MarkDue(a.lastMark)):
+	case a.unpegged && (a.lastPeg == 0 || heard.PegDue(a.lastPeg)):
 		return true
-	case a.lastMark != 0 && (heard.Ends(a.firstMark) || heard.Hastens(a.lastMark)):
+	case a.lastPeg != 0 && (heard.Ends(a.firstPeg) || heard.Hastens(a.lastPeg)):
 		return true
 	}
 	return a.lastNonce != 0 && a.lastNonce < heard.Horizon()

@@ -4,7 +4,7 @@
 // splits, snapshots and checksums. It is dated in one of two ways:
 //
 //   - A caller's id has the time, by the range's clock, at which its command settled or its hold will expire.
-//     It counts until a mark that covers that time has ripened; see package ticks.
+//     It counts until a peg that covers that time has ripened; see package ticks.
 //   - A request's nonce has the request's stamp, and a load with a deadline has that.
 //     It counts until the horizon passes that tick, and from then on every copy is refused.
 //     A new generation of ticks does not end a deadline; see ticks.Reprieve.
@@ -43,10 +43,10 @@ func (t *Table) NoteUnseenRecords() {
 // UseScratch gives the table memory for what it finds and for what it puts. With nil it allocates its own.
 func (t *Table) UseScratch(found, value []byte) { t.found, t.value = found, value }
 
-// AddMark keeps an entry's mark until it ripens.
-func (t *Table) AddMark(mark ticks.Mark) {
-	mark.Clock = min(mark.Clock, t.meta.Clock) // so that nothing can ever be forgotten as it is stored
-	t.meta.Marks = t.meta.Marks.With(mark)
+// AddPeg keeps an entry's peg until it ripens.
+func (t *Table) AddPeg(peg ticks.Peg) {
+	peg.Clock = min(peg.Clock, t.meta.Clock) // so that nothing can ever be forgotten as it is stored
+	t.meta.Pegs = t.meta.Pegs.With(peg)
 }
 
 // Advance takes an entry's reading of the ticks. If that is news, it moves the horizon,
@@ -57,14 +57,14 @@ func (t *Table) Advance(reading ticks.Reading, idle time.Duration) {
 	if reading.Now <= meta.Ticks.Now {
 		return
 	}
-	forgotten, unripe := meta.Marks.Ripen(reading)
+	forgotten, unripe := meta.Pegs.Ripen(reading)
 	if generation := reading.Now.Generation(); generation == meta.Ticks.Now.Generation() {
 		meta.Reprieve = meta.Reprieve.After(reading.Now.Sub(meta.Ticks.Now))
 	} else {
 		meta.Reprieve = meta.ReprieveAfter(max(idle, reading.Now.Sub(ticks.FirstOf(generation))))
 	}
 	meta.Ticks, meta.Horizon = reading, max(meta.Horizon, reading.Horizon())
-	meta.Marks, meta.Forgotten = unripe, max(meta.Forgotten, forgotten)
+	meta.Pegs, meta.Forgotten = unripe, max(meta.Forgotten, forgotten)
 	meta.DropSpentGaps()
 }
 

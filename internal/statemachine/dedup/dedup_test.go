@@ -52,7 +52,7 @@ func (f *fixture) pass(d time.Duration) {
 	}
 }
 
-func (f *fixture) mark() { f.AddMark(f.directory.Mark(f.meta.Clock)) }
+func (f *fixture) peg() { f.AddPeg(f.directory.Peg(f.meta.Clock)) }
 
 // expect checks the payload under name.
 func (f *fixture) expect(want, why string) {
@@ -63,12 +63,12 @@ func (f *fixture) expect(want, why string) {
 	}
 }
 
-func TestARecordCountsUntilAMarkThatCoversItHasRipened(t *testing.T) {
+func TestARecordCountsUntilAPegThatCoversItHasRipened(t *testing.T) {
 	f := newFixture(t)
-	f.mark()
+	f.peg()
 	f.pass(100 * window)
 	f.expect("answer", "the record may have been stored after the clock was noted")
-	f.mark()
+	f.peg()
 	for timely := f.directory.Next().Now.Add(window); f.meta.Horizon <= timely; f.pass(f.directory.Period()) {
 		f.expect("answer", "a timely repeat would apply again")
 	}

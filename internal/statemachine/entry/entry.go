@@ -34,8 +34,8 @@ type Header struct {
 	RoomForBars bool
 	// Ticks is the latest reading that the leader has heard, or zero if an earlier entry has had it.
 	Ticks ticks.Reading
-	// Mark is one for the range to keep, or zero.
-	Mark ticks.Mark
+	// Peg is one for the range to keep, or zero.
+	Peg ticks.Peg
 	// History is for how many whole seconds the range is to keep its changes. With zero it records none.
 	History time.Duration
 	// WallMillis is the leader's wall clock, with which those are labelled. It is zero unless History is set.
@@ -54,7 +54,7 @@ const MaxHeaderBytes = 2 + 6*binary.MaxVarintLen64 + ticks.ReadingBytes
 const (
 	isFull = 1 << iota
 	hasTicks
-	hasMark
+	hasPeg
 	hasHistory
 	hasRoomForBars
 	isEarlyInEpoch
@@ -158,9 +158,9 @@ func header(b []byte, kind Kind, h Header) []byte {
 		b[flags] |= hasTicks
 		b = h.Ticks.Append(b)
 	}
-	if h.Mark.Tick != 0 {
-		b[flags] |= hasMark
-		b = h.Mark.Append(b)
+	if h.Peg.Tick != 0 {
+		b[flags] |= hasPeg
+		b = h.Peg.Append(b)
 	}
 	if h.History != 0 {
 		b[flags] |= hasHistory
@@ -179,8 +179,8 @@ func readHeader(r *wire.Reader) Header {
 	if flags&hasTicks != 0 {
 		h.Ticks = ticks.ReadReading(r)
 	}
-	if flags&hasMark != 0 {
-		h.Mark = ticks.ReadMark(r)
+	if flags&hasPeg != 0 {
+		h.Peg = ticks.ReadPeg(r)
 	}
 	if flags&hasHistory != 0 {
 		h.History, h.WallMillis = time.Duration(r.Int())*time.Second, r.Int()
@@ -301,7 +301,7 @@ func IsAdmin(e *pb.Entry) bool {
 // IsWrites reports, without decoding, whether the data of an ordinary entry is of the kind Writes.
 func IsWrites(data []byte) bool { return len(data) > 0 && kindOf(data[0]) == Writes }
 
-// TellsOnlyTime reports whether e has no request or admin command in it. It may have a tick or a mark.
+// TellsOnlyTime reports whether e has no request or admin command in it. It may have a tick or a peg.
 func TellsOnlyTime(e *pb.Entry) bool {
 	if len(e.Data) == 0 {
 		return true

@@ -28,16 +28,16 @@ type MergeTerms struct {
 	Right *keyspace.Descriptor // as its freeze left it
 	// FrozenFor is no more than the real time since the right range's freeze was proposed.
 	FrozenFor time.Duration
-	// Each range takes one of these marks first, unless it is zero; see dedup.Table.StretchedMark.
-	LeftMark, RightMark ticks.Mark
+	// Each range takes one of these pegs first, unless it is zero; see dedup.Table.StretchedPeg.
+	LeftPeg, RightPeg ticks.Peg
 }
 
 func (t *MergeTerms) append(b []byte) []byte {
-	return t.RightMark.Append(t.LeftMark.Append(wire.Int(t.Right.Append(b), t.FrozenFor)))
+	return t.RightPeg.Append(t.LeftPeg.Append(wire.Int(t.Right.Append(b), t.FrozenFor)))
 }
 
 func readMergeTerms(r *wire.Reader) *MergeTerms {
-	return &MergeTerms{keyspace.ReadDescriptor(r), time.Duration(r.Int()), ticks.ReadMark(r), ticks.ReadMark(r)}
+	return &MergeTerms{keyspace.ReadDescriptor(r), time.Duration(r.Int()), ticks.ReadPeg(r), ticks.ReadPeg(r)}
 }
 
 // IsMerge reports, without decoding, whether e is of the kind Merge.

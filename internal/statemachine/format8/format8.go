@@ -19,7 +19,7 @@
 // first new entry clears Meta.Format8 at the same index on every replica.
 //
 // From then on no hold ends early, because the range's clock goes on from where the old entries left it, and does not
-// count the time for which the nodes were down. No id is forgotten early, because the first mark is made after them.
+// count the time for which the nodes were down. No id is forgotten early, because the first peg is made after them.
 package format8
 
 import (

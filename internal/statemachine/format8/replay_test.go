@@ -166,7 +166,7 @@ func TestTheFirstNewEntryDropsWhatOnlyOldEntriesNeedAndNothingElse(t *testing.T)
 			t.Errorf("the Meta went from %+v to %+v", before, *after)
 		}
 		if n.hashOf(id, statedb.Rows, statedb.IDs) != pairs {
-			t.Errorf("r%d has forgotten something that no mark has covered", id)
+			t.Errorf("r%d has forgotten something that no peg has covered", id)
 		}
 		must(t, n.env.Store.Range(id).Scan(statedb.Carts, statedb.Bounds{}, func(name, _ []byte) bool {
 			if !statedb.IsShortName(name) { // which lists a key that has holds

@@ -102,7 +102,7 @@ func (r *Range) forgotten() time.Duration {
 
 // Finish returns the state with which the range can begin in another cluster, once all its changes have been added.
 //
-// That cluster's ticks must be of a later generation. The state has no marks, so its ids last for another id window.
+// That cluster's ticks must be of a later generation. The state has no pegs, so its ids last for another id window.
 // Its clock goes on from the last change, so each hold and cart has at least the time that it had left.
 func (r *Range) Finish() (*statedb.Image, error) {
 	if err := r.reuses.dropOldReceipts(r.base.With(r.span, &statedb.Overlay{}), &r.overlay); err != nil {

@@ -46,8 +46,8 @@ type Meta struct {
 	Horizon ticks.Tick
 	// Reprieve has the deadlines that have not passed, though they are below the Horizon. It is zero before format 10.
 	Reprieve ticks.Reprieve
-	// Marks are what will advance Forgotten, as the horizon passes them.
-	Marks ticks.Marks
+	// Pegs are what will advance Forgotten, as the horizon passes them.
+	Pegs ticks.Pegs
 	// LastNonce is the highest stamp of any request whose nonce has been stored.
 	LastNonce ticks.Tick
 
@@ -105,7 +105,7 @@ const (
 	forgottenTag
 	ticksTag
 	horizonTag
-	markTag // once for each
+	pegTag // once for each
 	lastNonceTag
 	logicalTag
 	floorTag
@@ -154,8 +154,8 @@ func (m *Meta) Append(b []byte) []byte {
 	for _, s := range m.Reprieve {
 		b = wire.Uint(wire.Uint(append(b, reprieveTag), s.From), s.To)
 	}
-	for _, mark := range m.Marks {
-		b = mark.Append(append(b, markTag))
+	for _, peg := range m.Pegs {
+		b = peg.Append(append(b, pegTag))
 	}
 	b = wire.OptionalUint(b, lastNonceTag, m.LastNonce)
 	b = wire.OptionalUint(b, logicalTag, m.Logical)
@@ -245,8 +245,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Horizon = ticks.Tick(r.Uint())
 	case reprieveTag:
 		m.Reprieve = append(m.Reprieve, ticks.Span{From: ticks.Tick(r.Uint()), To: ticks.Tick(r.Uint())})
-	case markTag:
-		m.Marks = append(m.Marks, ticks.ReadMark(r))
+	case pegTag:
+		m.Pegs = append(m.Pegs, ticks.ReadPeg(r))
 	case lastNonceTag:
 		m.LastNonce = ticks.Tick(r.Uint())
 	case logicalTag:

@@ -8,14 +8,14 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/replica"
 )
 
-// markPeriod is how often the node looks whether a tick has come, and so whether any range may want a mark.
-const markPeriod = 250 * time.Millisecond
+// pegPeriod is how often the node looks whether a tick has come, and so whether any range may want a peg.
+const pegPeriod = 250 * time.Millisecond
 
-// marker gives the ranges that are led here the marks by which they forget ids; see ticks.Mark.
-// A mark's entry also brings an idle range the latest tick. One read of the directory serves all the ranges.
-type marker struct {
+// pegger gives the ranges that are led here the pegs by which they forget ids; see ticks.Peg.
+// A peg's entry also brings an idle range the latest tick. One read of the directory serves all the ranges.
+type pegger struct {
 	host     *Host
-	markedAt ticks.Tick // what had been heard before the last round that succeeded
+	peggedAt ticks.Tick // what had been heard before the last round that succeeded
 }
 
 // notedClock is a clock that a range had applied before the tick was read.
@@ -25,30 +25,30 @@ type notedClock struct {
 	clock time.Duration
 }
 
-func (m *marker) awaitRound() { sched.NextChore(m.host.cfg.Runtime, markPeriod, m.round) }
+func (m *pegger) awaitRound() { sched.NextChore(m.host.cfg.Runtime, pegPeriod, m.round) }
 
-func (m *marker) round() {
+func (m *pegger) round() {
 	heard := m.host.cfg.Ticks.Reading()
 	noted := m.noteClocks(heard)
 	if len(noted) == 0 {
-		m.markedAt = heard.Now
+		m.peggedAt = heard.Now
 		m.awaitRound()
 		return
 	}
 	m.host.cfg.ReadTicks(func(read ticks.Reading, err error) {
 		if err == nil {
-			m.markedAt = heard.Now
+			m.peggedAt = heard.Now
 			for _, n := range noted {
-				n.group.do(func(r *replica.Replica) { r.ProposeMark(read.Mark(n.clock), n.epoch) })
+				n.group.do(func(r *replica.Replica) { r.ProposePeg(read.Peg(n.clock), n.epoch) })
 			}
 		}
 		m.awaitRound()
 	})
 }
 
-// noteClocks returns those of the ranges that want a mark.
-func (m *marker) noteClocks(heard ticks.Reading) (noted []notedClock) {
-	if heard.Now == m.markedAt {
+// noteClocks returns those of the ranges that want a peg.
+func (m *pegger) noteClocks(heard ticks.Reading) (noted []notedClock) {
+	if heard.Now == m.peggedAt {
 		return nil
 	}
 	for _, g := range m.host.ranges.all() {
