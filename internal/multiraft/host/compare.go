@@ -50,7 +50,6 @@ type comparisons struct {
 	limitBytes   int64
 	heldBytes    atomic.Int64 // of entries
 	messageBytes atomic.Int64 // of saveMessages that are queued or waiting
-	behind       behindPool
 
 	mu        sync.Mutex
 	since     time.Duration

@@ -16,6 +16,9 @@
 // right. What cannot be taken on is refused at Submit, or dropped on arrival
 // for Raft to send again.
 //
+// The host also drives four parts that know nothing of groups, and so have packages of their own: diskspace, retention,
+// stall and upkeep.
+//
 // # Who may touch what
 //
 // A group's Replica belongs to whoever holds group.stepping. A step waits for that lock, and a round only tries it.
@@ -24,15 +27,16 @@
 //
 // # The files
 //
-//	the node       host; registry, which says which group has which keys; status, usage, traffic
+//	the node       host; registry, which says which group has which keys; status, usage, traffic, effort
 //	calls          submit, batch; vouch, for access tokens; fetcher, for reads that need the disk
-//	messages       messages, backpressure; catchup, for followers that are behind
+//	messages       messages, backpressure; catchup, for followers that are behind; chain, for missed splits
 //	the step half  group, lifecycle; leading, following and fastpath, for rounds
 //	the applier    applier*, applyworker, answers, priority, carts; pipeline, for a hot key
 //	saves          ship on the leader, and compare on its followers
 //	snapshots      snapshots; vacancy, for one that fits only in place of the old state
+//	removal        departure, which says when a state may be erased; probe, offers
 //	merges         merge on the leader, and absorb on every replica; mergemessages, parking
-//	operations     admin, for splits and changes of members; verify, upgrade, excuses; image, for backups
+//	operations     admin, for changes of members; split, seek, verify, upgrade, excuses; image, for backups
 //	leaderships    leaderships, which counts and transfers them
 //	housekeeping   janitor, pegs, neighbours
 //	resources      memory, history, health; chores, for the work that takes what callers leave

@@ -220,6 +220,7 @@ type pools struct {
 	step             sched.Pool // never waits for a disk
 	apply            sched.Pool // for ranges whose callers are waiting
 	applyLowPriority sched.Pool // for the others
+	applyBehind      behindPool // for those, while the node is far behind
 	save             sched.Pool // leaders' saves, for which no other range must wait
 	fetch            sched.Pool // see coldRead
 	background       sched.Pool // measuring ranges

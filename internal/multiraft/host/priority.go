@@ -54,7 +54,7 @@ func (a *applier) scheduleLowPriority() {
 	h := a.group.host
 	a.waitsLow.Store(true)
 	if h.isFarBehind() {
-		h.comparisons.behind.get(h).Submit((*lowPriorityTurn)(a))
+		h.pools.applyBehind.get(h).Submit((*lowPriorityTurn)(a))
 	} else {
 		h.pools.applyLowPriority.Submit((*lowPriorityTurn)(a))
 	}

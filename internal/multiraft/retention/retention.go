@@ -43,7 +43,7 @@ type Config struct {
 	Runtime  sched.Runtime
 	Liveness *liveness.Tracker
 	Observer observe.Observer
-	// ReviewPeriod is the least time between two calls of Review.
+	// ReviewPeriod is how often Review is called, on a node that is not idle.
 	ReviewPeriod time.Duration
 	// FloodBytesPerSec is the rate of large values beyond which a node that NearsMemoryLimit is flooded.
 	FloodBytesPerSec int64
