@@ -70,3 +70,6 @@ The other entries are history, and keep the names of their time.
 | Packages `engine`, `rpc`, `stall`, `route` | `core`, `clientapi`, `slowclient`, `router` |
 | Packages `multiraft`, `store`, `state`, `run` | `host`, `datadir`, `statedb`, `sortedrun` |
 | Packages `pause`, `nonblock`, `yield` and `ontime` | `pauseguard`, `rawconn`, `netpoll` |
+| A range's mark; a log mark | Peg; an index |
+| A request's token | Nonce |
+| The succession of a node by an empty folder | Replacement |
