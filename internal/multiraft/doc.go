@@ -4,6 +4,9 @@
 //   - replica is one range's Raft, with no goroutine, clock or disk of its own.
 //   - readindex confirms reads in batches, and snapshot moves a range's state.
 //   - admission refuses what the node cannot serve in time.
+//   - diskspace shares out the disk as it fills, and retention shortens the histories before it does.
+//   - upkeep flushes the state store, compacts it, and warms its files.
+//   - stall finds out whether the disk has stalled.
 //   - dormant reads and founds replicas while none is running, for larch recover.
 //
 // A write is applied, and then answered, only once a majority has it on disk. No worker that steps a group waits for a
@@ -44,7 +47,7 @@
 //
 // Each replica trims for itself: when 10,000 entries are due, or when the node wants its oldest segments back. It keeps
 // what a member seen in the last ten minutes still lacks, for as long as the log is within its 2 GiB. Trimming only
-// moves a mark. Another worker recycles segments that nothing pins, and a range with nothing to trim rewrites its few
+// moves an index. Another worker recycles segments that nothing pins, and a range with nothing to trim rewrites its few
 // bytes of state at the head of the log, so that it pins nothing old.
 //
 // # Elections and returns

@@ -510,11 +510,11 @@ func TestALeaderReportsTheHistoryThatAnotherNodesDiskAllows(t *testing.T) {
 	t.Parallel()
 	w := newTestCluster(t, 1)
 	leader, _ := w.Leader(w.RangeOf("0").ID)
-	before := leader.Member().Host.ShortestHistory()
+	before := leader.Member().Host.History().ShortestWindow()
 	follower := w.Machines[leader.ID%3]
 	follower.Disk.Size, follower.Disk.Free = 1<<30, 200<<20
 	w.Run(3 * time.Second)
-	if after := leader.Member().Host.ShortestHistory(); before != time.Hour || after != 10*time.Second {
+	if after := leader.Member().Host.History().ShortestWindow(); before != time.Hour || after != 10*time.Second {
 		t.Errorf("it reports %v, and %v once the follower is full", before, after)
 	}
 }
@@ -542,7 +542,7 @@ func TestBarsLeaveTheLastOfTheReserveForTheEndsOfHolds(t *testing.T) {
 		w.Run(2 * time.Second)
 		deleteOfNothing := command.Request{
 			Key: "missing", Commands: []command.Command{{Op: command.Del}}, Resent: true,
-			Token: command.Token{Sender: 1, Serial: uint64(serial)}, Stamp: w.Machines[0].Member().Ticks.Reading().Now,
+			Nonce: command.Nonce{Sender: 1, Serial: uint64(serial)}, Stamp: w.Machines[0].Member().Ticks.Reading().Now,
 		}
 		if got := w.ask(w.clients[0], deleteOfNothing); got.Status != step.want {
 			t.Errorf("with %d bytes free, a write in doubt ended %v", step.freeBytes, got.Status)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/multiraft/stall"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
@@ -47,7 +48,7 @@ func (j *janitor) start(h *Host) {
 	j.host, j.flushedAt, j.flushedHead, j.watchedAt = h, rt.Now(), h.cfg.Store.Log.Head(), rt.Now()
 	pass := sched.NewSerial(rt.Pool("janitor", 1), j.pass)
 	pass.Wake()
-	sched.Every(rt, healthPeriod, h.health.look)
+	sched.Every(rt, stall.Period, h.health.look)
 	sched.Every(rt, janitorPeriod, func() {
 		// These must not wait behind a pass that is itself waiting for the disk.
 		j.watchNeighbours()
@@ -55,7 +56,7 @@ func (j *janitor) start(h *Host) {
 		h.early.age()
 		h.ahead.age(rt.Now())
 		if !j.resting.Load() {
-			h.leaderships.warmer.planner.Wake()
+			h.leaderships.warmer.Wake()
 		}
 		pass.Wake()
 	})
@@ -75,11 +76,11 @@ func (j *janitor) watchNeighbours() {
 }
 
 func (j *janitor) pass() {
-	budget := j.host.disk.check()
+	budget := j.host.disk.Check()
 	resting := j.mayRest()
 	j.resting.Store(resting)
 	if !resting {
-		j.host.history.review()
+		j.host.history.Review(j.host.cfg.Clock.Now(), j.host.reviewHistories)
 	}
 	j.reviewDeferredFlush()
 	j.host.shareMemory()
@@ -90,7 +91,7 @@ func (j *janitor) pass() {
 	if resting {
 		return
 	}
-	j.host.compactor.pass()
+	j.host.compactor.Pass()
 	j.keepLogWithin(budget)
 }
 
@@ -99,24 +100,24 @@ func (j *janitor) keepLogWithin(budget int64) {
 	h, log := j.host, j.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	overBudget := log.Bytes() > budget
-	j.logOverBudget.Store(log.Bytes() > h.disk.loan.logLimit(h.cfg.LogBytes)+h.cfg.LogBytes)
+	j.logOverBudget.Store(log.Bytes() > h.disk.Loan.LogLimit(h.cfg.LogBytes)+h.cfg.LogBytes)
 	j.backlogPinsLog.Store(j.isPinnedByBacklog(head))
 
 	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
 	stride := max(2, log.Segments(budget/16))
-	fillsDisk := h.disk.full.Load() && head > log.Tail()+1 // writes may be refused for want of these segments
+	fillsDisk := h.disk.WasFull() && head > log.Tail()+1 // writes may be refused for want of these segments
 	routine := now >= j.flushedAt+h.cfg.FlushPeriod || head >= j.flushedHead+stride
 	hastened := overBudget && now >= j.flushedAt+h.cfg.SavePeriod/2
 	if fillsDisk || routine || hastened {
 		j.flushedAt, j.flushedHead = now, head
-		h.flusher.serial.Wake()
+		h.flusher.Wake()
 	}
 	if head > log.Tail() {
 		j.release(head)
 	}
-	if flushes := h.flusher.flushes.Load(); overBudget && head > log.Tail() {
+	if flushes := h.flusher.Flushes(); overBudget && head > log.Tail() {
 		j.vacate(head-min(head, log.Segments(budget*3/4)), replica.KeepForLive)
-		if utmost := max(budget, h.disk.utmostLogBytes()); log.Bytes() > utmost {
+		if utmost := max(budget, h.disk.UtmostLogBytes()); log.Bytes() > utmost {
 			j.vacate(head-min(head, log.Segments(utmost*3/4)), replica.KeepForNone)
 		}
 	} else if flushes != j.vacatedAt && head >= log.Tail()+stride {
@@ -128,7 +129,7 @@ func (j *janitor) keepLogWithin(budget int64) {
 // isPinnedByBacklog reports whether entries that have yet to be applied keep the log half as large again as its budget.
 //
 // A log that is over its budget is trimmed, for every range that the node follows, as far as the state is durable. So
-// no follower that keeps up needs so old a segment. A logLoan is for what leaders keep, and makes no difference here.
+// no follower that keeps up needs so old a segment. A diskspace.LogLoan is for what leaders keep, and makes no difference here.
 func (j *janitor) isPinnedByBacklog(head uint32) bool {
 	h, log := j.host, j.host.cfg.Store.Log
 	overdue := head - min(head, log.Segments(h.cfg.LogBytes*3/2))
@@ -138,24 +139,21 @@ func (j *janitor) isPinnedByBacklog(head uint32) bool {
 
 // mayRest reports whether this pass may leave out the chores that visit every replica.
 func (j *janitor) mayRest() bool {
-	const routineSyncs = 4 // between two passes, for checksums and marks
+	const routineSyncs = 4 // between two passes, for checksums and pegs
 	h, before, syncsBefore := j.host, j.activity, j.syncs
 	j.syncs, j.activity = h.cfg.Store.Syncs(), activity{
 		commands: h.counts.commands(), replicas: h.ranges.size(), leaders: h.leaderships.count.Load(),
 		stateMiB: h.cfg.Store.State.Bytes() >> 20, head: h.cfg.Store.Log.Head(),
 	}
-	active := j.activity != before || j.syncs > syncsBefore+routineSyncs || h.disk.tight()
+	active := j.activity != before || j.syncs > syncsBefore+routineSyncs || h.disk.Tight()
 	return !j.lull.Due(h.cfg.Runtime.Now(), active, j.activity.replicas)
 }
 
 func (j *janitor) reviewDeferredFlush() {
-	h, f := j.host, &j.host.flusher
+	h := j.host
 	commands := h.counts.commands()
-	f.deferring.Store(commands >= j.commands+h.cfg.DeferFlushCommands)
+	h.flusher.ReviewDeferred(commands >= j.commands+h.cfg.DeferFlushCommands)
 	j.commands = commands
-	if f.deferred.Load() {
-		f.serial.Wake()
-	}
 }
 
 // release frees the segments that nothing pins. A range made after head was read pins a later one.

@@ -102,7 +102,7 @@ func (r *Range) forgotten() time.Duration {
 
 // Finish returns the state with which the range can begin in another cluster, once all its changes have been added.
 //
-// That cluster's ticks must be of a later generation. The state has no marks, so its ids last for another id window.
+// That cluster's ticks must be of a later generation. The state has no pegs, so its ids last for another id window.
 // Its clock goes on from the last change, so each hold and cart has at least the time that it had left.
 func (r *Range) Finish() (*statedb.Image, error) {
 	if err := r.reuses.dropOldReceipts(r.base.With(r.span, &statedb.Overlay{}), &r.overlay); err != nil {
@@ -117,7 +117,7 @@ func (r *Range) Finish() (*statedb.Image, error) {
 	forgotten := r.forgotten()
 	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten, forgotten)
 	image.Meta = statedb.Meta{
-		Range: image.Meta.Range, Clock: clock, Forgotten: forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
+		Range: image.Meta.Range, Clock: clock, Forgotten: forgotten, Horizon: old.Horizon, LastNonce: old.LastNonce,
 		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.

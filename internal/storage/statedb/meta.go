@@ -46,10 +46,10 @@ type Meta struct {
 	Horizon ticks.Tick
 	// Reprieve has the deadlines that have not passed, though they are below the Horizon. It is zero before format 10.
 	Reprieve ticks.Reprieve
-	// Marks are what will advance Forgotten, as the horizon passes them.
-	Marks ticks.Marks
-	// LastToken is the highest stamp of any request whose token has been stored.
-	LastToken ticks.Tick
+	// Pegs are what will advance Forgotten, as the horizon passes them.
+	Pegs ticks.Pegs
+	// LastNonce is the highest stamp of any request whose nonce has been stored.
+	LastNonce ticks.Tick
 
 	// Logical is the logical time of the range's last write. It never goes back. Both halves of a split begin with it.
 	Logical command.LogicalTime
@@ -105,8 +105,8 @@ const (
 	forgottenTag
 	ticksTag
 	horizonTag
-	markTag // once for each
-	lastTokenTag
+	pegTag // once for each
+	lastNonceTag
 	logicalTag
 	floorTag
 	estimatedTag
@@ -154,10 +154,10 @@ func (m *Meta) Append(b []byte) []byte {
 	for _, s := range m.Reprieve {
 		b = wire.Uint(wire.Uint(append(b, reprieveTag), s.From), s.To)
 	}
-	for _, mark := range m.Marks {
-		b = mark.Append(append(b, markTag))
+	for _, peg := range m.Pegs {
+		b = peg.Append(append(b, pegTag))
 	}
-	b = wire.OptionalUint(b, lastTokenTag, m.LastToken)
+	b = wire.OptionalUint(b, lastNonceTag, m.LastNonce)
 	b = wire.OptionalUint(b, logicalTag, m.Logical)
 	b = wire.OptionalUint(b, floorTag, m.Floor)
 	b = wire.OptionalUint(b, floorHeldTag, m.FloorHeldUntil)
@@ -245,10 +245,10 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Horizon = ticks.Tick(r.Uint())
 	case reprieveTag:
 		m.Reprieve = append(m.Reprieve, ticks.Span{From: ticks.Tick(r.Uint()), To: ticks.Tick(r.Uint())})
-	case markTag:
-		m.Marks = append(m.Marks, ticks.ReadMark(r))
-	case lastTokenTag:
-		m.LastToken = ticks.Tick(r.Uint())
+	case pegTag:
+		m.Pegs = append(m.Pegs, ticks.ReadPeg(r))
+	case lastNonceTag:
+		m.LastNonce = ticks.Tick(r.Uint())
 	case logicalTag:
 		m.Logical = command.LogicalTime(r.Uint())
 	case floorTag:
