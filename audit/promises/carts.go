@@ -43,7 +43,7 @@ var regions = []string{"east", "central", "west"}
 
 func (t *Trial) carts(nodes int) {
 	t.found(nodes)
-	t.runShop(true)
+	t.runShop(true, (*Shop).everyFault)
 }
 
 // cartsTogether makes each lane a store that a rule keeps in one range, so most splits are soon undone.
@@ -53,7 +53,14 @@ func (t *Trial) cartsTogether(nodes int) {
 	for lane := 0; lane < lanes && t.regions != nil; lane++ {
 		t.do("rule", "set", keyName(lane, 0)[:2], "--together", "--home", t.regions[lane%len(t.regions)])
 	}
-	t.runShop(false)
+	t.runShop(false, (*Shop).everyFault)
+}
+
+// cartsWithoutPower loses what was not synced, under carts that lie in one range and carts that do not.
+func (t *Trial) cartsWithoutPower() {
+	t.found(3)
+	t.do("rule", "set", "*/", "--together")
+	t.runShop(false, func(*Shop) []Fault { return slices.Repeat([]Fault{{"power-cuts", "", Stage.powerCuts}}, 5) })
 }
 
 func (t *Trial) cartsInRegions() {
@@ -63,7 +70,7 @@ func (t *Trial) cartsInRegions() {
 
 // runShop sells through every fault of the deck, and judges the record. The checks of merges need every boundary
 // to be the trial's own.
-func (t *Trial) runShop(ownsBoundaries bool) {
+func (t *Trial) runShop(ownsBoundaries bool, deck func(*Shop) []Fault) {
 	var err error
 	t.client, err = t.dialClient(context.Background(), t.token)
 	t.need("no-client", err == nil, err)
@@ -75,6 +82,7 @@ func (t *Trial) runShop(ownsBoundaries bool) {
 	habits := []func(*rand.Rand){s.transfer, s.transfer, s.restock, s.till, s.split}
 	habits = append(habits, slices.Repeat([]func(*rand.Rand){s.checkout}, 24)...)
 	habits = append(habits, slices.Repeat([]func(*rand.Rand){s.sourcingCheckout}, 8)...)
+	habits = append(habits, s.openBooks().habits()...)
 	for _, habit := range append(habits, s.dispatch, s.dispatch, s.launch, s.browse, s.browse) {
 		r := rand.New(rand.NewPCG(t.r.Uint64(), 0))
 		callers.Go(func() {
@@ -89,7 +97,7 @@ func (t *Trial) runShop(ownsBoundaries bool) {
 			return pick(r, s.fresh(r), s.fresh(r), product(r.IntN(products)), hotProduct)
 		})
 	}
-	s.meetFaults()
+	s.meetFaults(deck(s))
 	finishMerges()
 	s.shut.Store(true)
 	t.kill(t.all()...) // so that the last carts are left to leaders that never saw them
@@ -118,12 +126,12 @@ func (t *Trial) runShop(ownsBoundaries bool) {
 	say("%s: the feed was trimmed %d times", t.name, len(stretches)-1)
 	t.checkFeed(&s.Takings, stretches)
 	s.compareHistories(stretches[len(stretches)-1])
-	for _, p := range []string{"P72", "P73", "P74", "P75"} {
+	for _, p := range []string{"P72", "P73", "P74", "P75", "P76"} {
 		t.judge(p, "too-few-cases", t.cases(p) > 100, "%d", t.cases(p))
 	}
 }
 
-func (s *Shop) meetFaults() {
+func (s *Shop) everyFault() []Fault {
 	deck := []Fault{
 		{"kill", "", func(g Stage) { g.on(g.few, func() { s.sells(g) }).Kill() }},
 		{"pause", "", func(g Stage) { g.on(g.few, func() { s.sells(g) }).Pause() }},
@@ -140,6 +148,10 @@ func (s *Shop) meetFaults() {
 			deck = append(deck, f)
 		}
 	}
+	return deck
+}
+
+func (s *Shop) meetFaults(deck []Fault) {
 	for _, i := range s.r.Perm(len(deck)) {
 		s.settle()
 		s.wait(2, 2.1) // for clients to connect again

@@ -262,7 +262,10 @@ type Range struct {
 	Automatic    bool
 }
 
-type Replica struct{ Node, Commit, Applied int }
+type Replica struct {
+	Node, Commit, Applied int
+	Learner               bool
+}
 
 // behind names a replica that has not applied what its range had committed in an earlier listing.
 func behind(earlier, later []Range) string {

@@ -105,7 +105,7 @@ func TestTheOtherChecksCanFail(t *testing.T) {
 	fits := func(status string) bool { _, ok := peakMiB(status); return ok }
 	has := func(text string) bool { _, ok := hasFields([]byte(text), "id"); return ok }
 	ranges := func(applied int, end string) []Range {
-		return []Range{{ID: 1, End: end, Replicas: []Replica{{1, 9, 9}, {2, applied, applied}}}, {ID: 2, Start: "m"}}
+		return []Range{{ID: 1, End: end, Replicas: []Replica{{1, 9, 9, false}, {2, applied, applied, false}}}, {ID: 2, Start: "m"}}
 	}
 	good, keys := ranges(9, "m"), strings.Fields
 	for check, works := range map[string]bool{

@@ -98,6 +98,10 @@ var trials = []struct {
 	{"power-loss-on-three", "P1 P13", func(t *Trial) { t.powerLoss(3) }},
 	{"carts-together", "P53", func(t *Trial) { t.cartsTogether(3) }},
 	{"carts-in-regions", "P53", (*Trial).cartsInRegions},
+	{"carts-without-power", "P53 P1", (*Trial).cartsWithoutPower},
+	{"changing-rules", "P77", (*Trial).changingRules},
+	{"carts-after-recovery", "P81", (*Trial).cartsAfterRecovery},
+	{"cart-replies", "P53", (*Trial).cartReplies},
 }
 
 // runTrials runs those that are asked for, two at a time.
