@@ -19,17 +19,17 @@ func (a *applier) work(w *replica.Work) error {
 	defer h.memory.applyBacklog.Add(-w.Weight)
 	h.cfg.Observer.Event(observe.ApplyStarting, g.id)
 	if !w.Leading {
-		defer a.reviewLoad()
+		defer a.comparer.reviewLoad()
 	}
-	if a.mayHold(w) {
-		a.hold(w)
-		return a.advanceHeld()
+	if a.comparer.mayHold(w) {
+		a.comparer.hold(w)
+		return a.comparer.advanceHeld()
 	}
 	entries, err := w.Load()
 	if err != nil || a.machine == nil {
 		return err
 	}
-	if err := a.applyHeld(); err != nil {
+	if err := a.comparer.applyHeld(); err != nil {
 		return err
 	}
 	if entries = a.unapplied(w, entries); len(entries) == 0 {
@@ -189,8 +189,8 @@ func (a *applier) tidy() {
 	a.unsaved.Store(int64(m.UnsavedBytes()) + a.comparer.heldWeight)
 	if saved := m.Saved(); saved > a.announced {
 		a.announced = saved
-		h.flusher.eventually(func() { g.durable.Store(saved) })
-		h.compactor.wake()
+		h.flusher.Eventually(func() { g.durable.Store(saved) })
+		h.compactor.Wake()
 		a.showProgress()
 	}
 	if a.saveAt == 0 && !m.Idle() {

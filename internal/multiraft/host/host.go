@@ -18,9 +18,13 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/admission"
+	"github.com/larchkv/larch/internal/multiraft/diskspace"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/multiraft/retention"
 	"github.com/larchkv/larch/internal/multiraft/snapshot"
+	"github.com/larchkv/larch/internal/multiraft/stall"
+	"github.com/larchkv/larch/internal/multiraft/upkeep"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -100,7 +104,7 @@ type Tuning struct {
 	NearsMemoryLimit func() bool
 
 	TrimEntries        uint64        // a range is due for trimming after this many
-	LogBytes           int64         // beyond this, the log is trimmed whoever needs it; but see logLoan
+	LogBytes           int64         // beyond this, the log is trimmed whoever needs it; but see diskspace.LogLoan
 	FollowerPatience   time.Duration // how long entries are kept for an absent follower
 	BusyRate           int           // commands a second from which the node works in rounds
 	ApplyBytes         int64         // of one range's entries, dispatched to an apply worker and not yet applied
@@ -193,14 +197,15 @@ type Host struct {
 
 	// Beside those:
 	chores     *chores.Budget
-	flusher    flusher   // makes saves durable
-	compactor  compactor // merges the trees' runs
-	janitor    janitor   // runs the periodic chores
-	marker     marker    // lets ranges forget old ids
-	merger     merger    // leads the merges of neighbouring ranges
-	disk       diskSpace
-	history    historyBudget
+	flusher    *upkeep.Flusher   // makes saves durable
+	compactor  *upkeep.Compactor // merges the trees' runs
+	janitor    janitor           // runs the periodic chores
+	pegger     pegger            // lets ranges forget old ids
+	merger     merger            // leads the merges of neighbouring ranges
+	disk       *diskspace.Budget
+	history    *retention.Budget
 	memory     memory
+	stalls     *stall.Detector
 	health     localHealth
 	neighbours neighbourChanges
 
@@ -215,6 +220,7 @@ type pools struct {
 	step             sched.Pool // never waits for a disk
 	apply            sched.Pool // for ranges whose callers are waiting
 	applyLowPriority sched.Pool // for the others
+	applyBehind      behindPool // for those, while the node is far behind
 	save             sched.Pool // leaders' saves, for which no other range must wait
 	fetch            sched.Pool // see coldRead
 	background       sched.Pool // measuring ranges
@@ -282,8 +288,8 @@ func Open(cfg Config) (*Host, error) {
 		g.start(true, false)
 	}
 	h.janitor.start(h)
-	h.marker.host = h
-	h.marker.awaitRound()
+	h.pegger.host = h
+	h.pegger.awaitRound()
 	return h, nil
 }
 
@@ -309,11 +315,24 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 	h.applyQueue.host, h.comparisons.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h
 	h.excuses.load()
-	h.flusher.start(h)
-	h.compactor.start(h)
-	h.leaderships.host = h
-	h.leaderships.warmer.start(h)
-	h.disk.host, h.health.host, h.history.host = h, h, h
+	h.disk = diskspace.New(diskspace.Config{
+		Store: cfg.Store, Runtime: rt, Logger: cfg.Logger, CheckPeriod: janitorPeriod, UnsavedBytes: h.unsavedBytes,
+		LogBytes: cfg.LogBytes, TreeBytes: cfg.TreeBytes, JournalBytes: cfg.JournalBytes, MergeBytes: cfg.MergeBytes,
+	})
+	workers := upkeep.Config{
+		Store: cfg.Store, Runtime: rt, Observer: cfg.Observer, Logger: cfg.Logger,
+		Disk: h.disk, Cores: cfg.Cores, QueueDelay: h.admission.Delay,
+	}
+	h.flusher = upkeep.NewFlusher(workers)
+	h.compactor = upkeep.NewCompactor(workers, h.flusher)
+	h.leaderships.host, h.leaderships.warmer = h, upkeep.NewWarmer(workers)
+	h.history = retention.New(retention.Config{
+		Self: h.self.Node, Store: cfg.Store, Disk: h.disk, Runtime: rt, Liveness: cfg.Liveness, Observer: cfg.Observer,
+		ReviewPeriod: janitorPeriod, FloodBytesPerSec: max(cfg.MemoryBytes/floodShare, leastShareBytes),
+		NearsMemoryLimit: cfg.NearsMemoryLimit, Window: cfg.HistoryWindow,
+	})
+	h.health.host = h
+	h.stalls = stall.New(stall.Config{Store: cfg.Store, Liveness: cfg.Liveness, Space: h.disk.Space, QueueDelay: h.admission.Delay})
 	h.chores = h.newChores()
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1))}
 	h.readIndex = readindex.New(readindex.Config{

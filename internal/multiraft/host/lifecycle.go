@@ -89,6 +89,7 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 	g.stepper = sched.NewSerial(h.pools.step, g.step)
 	g.verifier.group, g.departure.group = g, g
 	g.applier.group, g.applier.machine = g, m
+	g.applier.comparer.applier, g.applier.shipping.applier = &g.applier, &g.applier
 	// A neighbour that replays a merge, or an offer of a snapshot, may ask for these before this group has started.
 	g.applier.shared.Store(m.Shared())
 	g.applier.applied.Store(meta.Applied.Index)
@@ -197,7 +198,7 @@ func (g *group) keepAside(view *statedb.View, why string) {
 		return
 	}
 	defer view.Close()
-	path, err := g.host.disk.keepAside(fmt.Sprintf("r%d-replica%d-at%d.state", g.id, g.self, view.Meta.Applied.Index), g.applier.size(), view.Dump)
+	path, err := g.host.disk.KeepAside(fmt.Sprintf("r%d-replica%d-at%d.state", g.id, g.self, view.Meta.Applied.Index), g.applier.size(), view.Dump)
 	g.host.cfg.Logger.Error(why, "range", g.id, "kept", path, "error", err)
 }
 
@@ -226,7 +227,7 @@ func (g *group) erase(forGood bool) {
 		if err := a.takeMachine().Erase(tombstone); err != nil {
 			return err
 		}
-		h.flusher.shortly(func() { g.post(func() { g.unregister(tombstone) }) })
+		h.flusher.Shortly(func() { g.post(func() { g.unregister(tombstone) }) })
 		return nil
 	})
 }
@@ -238,7 +239,7 @@ func (g *group) lastReplica() keyspace.ReplicaID { return max(g.self, g.log.Repl
 // takeMachine leaves the applier without one, so that no later job does anything.
 func (a *applier) takeMachine() (m *apply.Machine) {
 	m, a.machine = a.machine, nil
-	a.forgetSaves()
+	a.comparer.forgetSaves()
 	return m
 }
 

@@ -127,12 +127,12 @@ type Stats struct {
 
 // Stats describes the host as a whole. It is cheap.
 func (h *Host) Stats() Stats {
-	disk := h.disk.get()
+	disk := h.disk.Space()
 	behind, full := h.backlogged()
 	diskReads, _ := h.cfg.Store.State.DiskReads()
 	own := h.Health()
 	return Stats{
-		State: own, Overdue: own.Stalled || h.cfg.Store.Log.Stuck() > stallLimit,
+		State: own, Overdue: own.Stalled || h.stalls.SyncOverdue(),
 		ApplyBehind:      behind || full || h.janitor.backlogPinsLog.Load(),
 		LogBehind:        h.janitor.logOverBudget.Load() || h.logBacklogged(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
