@@ -122,7 +122,7 @@ func (a *audit) machine(m *Machine) {
 	a.noteRules(m)
 	for _, s := range m.Replicas() {
 		if s.Truncated > s.Durable || s.Durable > s.Applied || s.Applied > s.Committed || s.Committed > s.Last {
-			a.c.Failf("log marks out of order: %s", describe(m, s))
+			a.c.Failf("log indexes out of order: %s", describe(m, s))
 		}
 		a.descriptor(m, s.Range)
 		if s.Leading && !agrees(a.leaders, numberIn(s.Range, s.Term), winner{m.instance, s.Replica}) {
