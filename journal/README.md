@@ -245,5 +245,6 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | Decision | What we got wrong |
 |---|---|
 | [The packages form ten groups, and things have the field's names](the-house.md) | We planned for `routing` to lie below `multiraft`. The imports run the other way. |
+| [What needs no group has left package `host`](dividing-the-host.md) | We guessed that `Host` and `group` would shrink as `applier` did. Most of what they have is an interface, or one replica's life. |
 | [Six places relied on what a library does not promise](library-contracts.md) | We thought that a test of the decoders' fields would notice any change of format. |
 | [A node from `go install` keeps to its memory, and a pod keeps its mark in `/dev/shm`](release.md) | We blamed a stale share of the heap, which was in fact hiding glibc's arenas. |

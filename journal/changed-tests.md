@@ -673,3 +673,15 @@ An independent review judged these.
 | `TestTheIndexesBorrowOnlyWhatTheJournalLeavesThem` | Stricter: the tables of recent keys count against the same bound. | They share that memory. |
 | `TestTheLedgerFileCarriesCountsOn` | Its killed run closes its descriptor, as the kernel would. No assertion changed. | Ledgers are now locked. |
 | `TestBoundConnectionsAreAllUsedAndEachServesItsOwnStores` | Its stores' numbers are four apart. No assertion changed. | A generator can own every fourth store. |
+
+### Before the release
+
+An independent review read the rows above that had had no second reader, and these. It found the two tests of the benchmark as strict as before.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The simulator's judge of homes, `mayLead` | A draining node may go on leading in an earlier home, if it cannot be spared. [Seed 93002611](bugs/two-seeds-do-not-settle.md) came to that state. | **Looser** by that one state. The contract allows it, and a sentence of the manual that did not was narrowed. |
+| The tests of folders of formats 9 and 10 | They ran `larch recover --new-cluster` first, since an unpacked folder is a copy. They now open the folders as an upgrade does, and have more of them. | Stricter, by its author's reading alone. |
+| Tests of disk space, stalls and the history's budget | They [moved with their code](dividing-the-host.md). Others were renamed for *peg*, *nonce* and *replacement*. | No assertion changed. |
+
+The review did not read the deleted tests of the Go client's former cart API, the replaced mutants, or the old tests of stamps and gates.

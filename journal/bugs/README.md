@@ -54,7 +54,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A restore changes the id window, which only `config set` should](restore-lengthens-id-window.md)
 - [Three running nodes held out for entries that nobody had](rollback-after-answering-waits.md)
 - [A volume that was rolled back beside an old copy lost a write](rollback-beside-old-copy.md)
-- [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
 - [On slow disks, a planned stop ran writes out of time](slow-sync-stop-gives-unknown.md)
 - [Two nodes that were cut off made the Go client give up on a new token](stale-pair-refuses-new-token.md)
 - [Callers without a token could take every place](strangers-use-up-connections.md)
@@ -66,6 +65,12 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
 - [After a brief clone, two nodes refuse each other for half a minute](brief-clone-divides-two-nodes.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
+- [An overloaded node did ever less, and a busy stop refused](busy-stop-refuses.md)
+- [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](majority-behind-a-cut.md)
+- [`recover` revived a revoked token](recover-revives-revoked-token.md)
+- [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)
+- [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
+- [Where hosts steal processor time, nodes refuse commands beside idle cores, and leaderships do not rest](stolen-time-brings-refusals.md)
 
 These are mended from format 11, and remain until an upgrade is finalized:
 
@@ -73,6 +78,8 @@ These are mended from format 11, and remain until an upgrade is finalized:
 - [The rerun of a lost cart is granted a reserve that had been refused](rerun-grants-refused-reserve.md)
 - [A refused transfer made a missing key answer `WRONGTYPE`](refused-transfer-makes-wrongtype.md)
 - [A `CommitCart` that found no cart sells on its repeat](go-refused-commit-sells-on-repeat.md)
+- [An undo that was running during a recovery could take back a row that the recovery had lost](undo-runs-across-recovery.md)
+- [`STOCK.HOLDS` on a popular key lists a set of holds that never existed](holds-listing-not-linearizable.md)
 
 ## Now limits
 
@@ -87,6 +94,7 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 
 ## Mended
 
+- [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
 - [A node that returned after `larch recover` undid later writes, and differed from the others](absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](activate-through-stale-node.md)
 - [A token that had taken every place kept out an admin who had no certificate](admin-token-kept-out.md)
@@ -587,7 +595,6 @@ Each page says what is mended, and what stays open.
 - [Larch's own pace kept a large node behind](pace-keeps-big-node-behind.md)
 - [After a recovery, a range could never split or change its members](parent-awaits-replaced-child.md)
 - [`recover` went on though the missing nodes had returned while it prepared](recover-commits-past-returned-nodes.md)
-- [`recover` revived a revoked token](recover-revives-revoked-token.md)
 - [`larch recover` waited an hour for a paused node, with the cluster frozen](recover-waits-an-hour-on-paused-survivor.md)
 - [Two removed replicas kept three ranges from serving](removed-replicas-wait-in-a-circle.md)
 - [Replies that were ready in time did not reach their library](replies-miss-their-library.md)
@@ -613,7 +620,6 @@ Each page says what is mended, and what stays open.
 - [The guard against resent pipelines refused loads, slowed SETs and doubled an increment](guard-refuses-loads.md)
 - [The same node applied go-redis's copy of a pipeline](same-node-misses-copy.md)
 - [A rebooted node stayed out, since it alone had met a later run of the leader](lone-witness-stays-out.md)
-- [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](majority-behind-a-cut.md)
 - [Replicas stayed lost after their bad pages had passed](mended-pages-stay-lost.md)
 - [With one replica, an old copy that was called moved served its old counts](old-copy-is-called-moved.md)
 - [After a recovery and then a restore, a repeated sale counted twice](restore-forgets-recovery-gaps.md)
@@ -628,6 +634,8 @@ Each page says what is mended, and what stays open.
 
 Older pages on resends, on copies of an only replica and on the Go client's former carts name code and tests that have since been deleted.
 
+- [An export went on asking a node that could reach no range](export-asks-one-seed.md)
+- [A follower that could not keep up with an import filled its disk with log](slow-follower-fills-disk.md)
 - [With one replica, a crash just after a move needs `larch recover`](crash-after-move-needs-recover.md)
 - [With one replica, a node waits after a planned stop until another hears it](offer-waits-for-a-witness.md)
 - [With one replica, a copy that is not believed shuts out its original](refused-copy-locks-out-original.md)
@@ -639,10 +647,8 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [An import took headings for rows, and rows for a heading](import-takes-headings-for-rows.md)
 - [After a restore, a part sale under a reused name said `OK` and sold nothing](restore-revives-sale-receipts.md)
 - [A restore missed what had changed in a range's Meta since the base](restore-forgets-longer-id-window.md)
-- [`STOCK.HOLDS` on a popular key lists a set of holds that never existed](holds-listing-not-linearizable.md)
 - [After a split, `Topology` left out a range](topology-has-holes.md)
 - [An export counted transferred units twice](export-counts-transfers-twice.md)
-- [An undo that was running during a recovery could take back a row that the recovery had lost](undo-runs-across-recovery.md)
 - [`larch verify` passed over carts that were busy](verify-passes-over-busy-carts.md)
 - [An upgrade left a node that neither build would start](upgrade-strands-a-node.md)
 - [After weeks of uptime, a restart was slow and exceeded `--memory`](manifest-outgrows-memory.md)
@@ -661,7 +667,6 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A follower could lose or spoil events, and some mistakes in sourcing were accepted](shops-commands-mislead.md)
 - [In an overload, a pipelined commit overtook its refused reserve](commit-overtakes-refused-reserve.md)
 - [A replica that was far behind with applying kept a leadership](elected-far-behind.md)
-- [An overloaded node did ever less, and a busy stop refused](busy-stop-refuses.md)
 - [A recovered node was advised to start on an empty folder, though it had the only copy of some writes](advice-destroys-only-copy.md)
 - [With regions, `larch status` blamed the wrong side, and some refusals came late or misled](regions-mislead.md)
 - [A restore that was cancelled from elsewhere waited five minutes](cancelled-restore-waits.md)

@@ -17,7 +17,7 @@ So after `ErrNoHold` only a later call can sell, and that says so. A commit by k
 The exception used to go by the cart's name, so `CART.COMMIT` and `CART.SELL` of a `#hold=` name sold on their repeats too, by any interface. Those have versions, and now stay refused.
 Only the commit of a `CommitCart` is marked as an inquiry. A node marks it for the last release's client.
 
-**Tests.** `TestOnlyAnInquiryLeavesItsRefusalUnrecorded`, `TestTheLastReleasesCommitCartIsAnInquiry`, `TestNoCommitIsSentForACartThatWasNotFound`, and `TestACommitThatFoundNoCartStaysRefused`, which is expected to fail.
+**Tests.** `TestOnlyAnInquiryLeavesItsRefusalUnrecorded`, `TestTheLastReleasesCommitCartIsAnInquiry`, `TestNoCommitIsSentForACartThatWasNotFound`, and `TestACommitThatFoundNoCartStaysRefused`, which was expected to fail. `TestFormat10KeepsBugsThatFormat11HasMended` has what remains of the bug.
 
 **Ended** by deleting that API: two histories could not be told apart because its calls had no versions. From format 11 a range ignores the mark of an inquiry, so the last release's client is bound too.
 `TestACommitThatFoundNoCartStaysRefused` and `TestTheCartsOfTheFormerAPICanBeEndedButNotBegun` pass.

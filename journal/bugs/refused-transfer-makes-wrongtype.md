@@ -11,7 +11,7 @@
 **Test.** `TestACreditThatIsUndecidedGivesItsKeyNoType`.
 
 **Open.** A write that would create the key is still `WRONGTYPE`. We refused it as unavailable, so that its router would ask again. A review found that the router then took the whole range for leaderless,
-and refused other keys. With a cause that avoids that, overlapping transfers would still starve the write, so we undid it. `TestKnownIssueACreditThatIsUndecidedRefusesANewValue` is expected to fail.
+and refused other keys. With a cause that avoids that, overlapping transfers would still starve the write, so we undid it. `TestFormat10KeepsBugsThatFormat11HasMended` has it as an expected failure.
 
 **Ended in format 11.** The write gets `TRYAGAIN` as its own result, which is stored under its token like any answer. The range is not unavailable, so no router avoids it.
 Overlapping transfers can still keep such a write out, and it is told so truly. `TestANewValueBesideAnUndecidedCreditIsToldToTryAgain`.
