@@ -4,6 +4,10 @@ package main
 var _ = register([]bug{
 	{name: "missed-splits-await-elections", unit: "harness/sim", edits: []edit{
 		{"multiraft/replica/missed.go", "if r.leader != 0 || r.now < r.mayAskForMissedAt {", "if true {"},
+		{"multiraft/host/chain.go", "if !h.ahead.expect(d.ID, h.cfg.Runtime.Now()) {", "if true {"},
+	}},
+	{name: "leaderless-replica-asks-nobody", unit: "multiraft/replica", edits: []edit{
+		{"multiraft/replica/missed.go", "if r.leader != 0 || r.now < r.mayAskForMissedAt {", "if true {"},
 	}},
 	{name: "missed-entries-are-not-committed", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/missed.go", "request, after, r.applied.Index)", "request, after, r.log.Last().Index)"},

@@ -32,14 +32,19 @@ func newSmallDisk(t *testing.T, keepsLog bool) *smallDisk { return scaledSmallDi
 
 // scaledSmallDisk makes the disk and its rows that many times larger. At 8, one message of entries is a small part of the reserve, as on a real disk.
 func scaledSmallDisk(t *testing.T, keepsLog bool, scale int64) *smallDisk {
+	return smallDiskAmong(t, 3, keepsLog, scale)
+}
+
+// smallDiskAmong has so many nodes, each with a replica of every range.
+func smallDiskAmong(t *testing.T, nodes int, keepsLog bool, scale int64) *smallDisk {
 	tuning := host.DefaultTuning(1, 64<<20)
 	tuning.TreeBytes = 1 // or room is kept for the journal
 	if !keepsLog {
 		tuning.TrimEntries, tuning.FollowerPatience, tuning.SavePeriod, tuning.FlushPeriod = 1, time.Second, time.Second, time.Second
 	}
-	w := &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, 3, 3), t: t, rowBytes: scale * 10 << 10, rowsThatFit: 200}
+	w := &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, nodes, nodes), t: t, rowBytes: scale * 10 << 10, rowsThatFit: 200}
 	leader, _ := w.Leader(w.RangeOf("0").ID)
-	w.small, w.other = w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
+	w.small, w.other = w.Machines[int(leader.ID)%nodes], w.Machines[int(leader.ID+1)%nodes]
 	w.first, _ = w.RangeOf("0").On(w.small.ID)
 	w.write(command.Set, 0, 100)
 	w.run(time.Minute) // until all is flushed
@@ -207,6 +212,31 @@ func TestAFullFollowerKeepsItsStateWhileNoMajorityWorksWithoutIt(t *testing.T) {
 	if refused := w.refusals(w.small, command.StockAdd); refused > 0 {
 		t.Errorf("once it has been given room, %d ranges refuse a write", refused)
 	}
+}
+
+// Of five replicas, one is dead, and one is as far behind as the full follower. That one still confirms reads, so the
+// range serves them without the full follower. Only the leader's word shows that too few others have its entries.
+func TestAFullFollowerKeepsItsStateWhileTheMajorityWithoutItIsBehind(t *testing.T) {
+	t.Parallel()
+	w := smallDiskAmong(t, 5, false, 1)
+	behind := w.Machines[int(w.other.ID)%len(w.Machines)]
+	behind.Disk.Free = 1 << 20 // so far into its reserve that erasing its own state would not help
+	release := w.dropOffersOf(w.RangeOf("0"))
+	w.fill(40)
+	w.run(3 * time.Second)
+	_, led := w.Leader(w.RangeOf("0").ID)
+	w.other.Kill()
+	w.run(5 * time.Second) // the offers that were made before that are given up
+	release()
+	w.run(time.Minute)
+	if s, _ := behind.Replica(w.RangeOf("0").ID); s.Last >= led.Committed {
+		t.Fatalf("%v has kept up, to entry %d", behind, s.Last)
+	}
+	w.requireErasures(0)
+
+	w.other.Start()
+	w.run(time.Minute)
+	w.requireErasures(1)
 }
 
 // The other follower dies just as an offer leaves, which therefore still says that the others have everything.
