@@ -1,11 +1,13 @@
 package router_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/routing/router"
 )
 
@@ -65,4 +67,33 @@ func TestAnAnswerThatComesAfterItsCallHasEndedShowsWhoLeads(t *testing.T) {
 		w.submit("a", command.Get)
 	}
 	w.wantPath(t, 3, 3, 3)
+}
+
+// A frozen node's kernel goes on taking bytes, a little more slowly than a busy client writes them. So its link crawls.
+func TestAFrozenLeaderIsLeftAsSoonThoughItsLinkCrawls(t *testing.T) {
+	const electedAt, step = 500 * time.Millisecond, 10 * time.Millisecond
+	answeredAt := func(crawling ...keyspace.NodeID) time.Duration {
+		var w *world
+		w = newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+			switch {
+			case n == 1:
+			case w.now < electedAt:
+				led(1, n, c)
+			default:
+				led(2, n, c)
+			}
+		})
+		w.narrow = crawling
+		o := w.submit("a", command.Incr)
+		for o.answers == 0 {
+			w.pass(step)
+		}
+		o.want(t, command.Done)
+		return w.now
+	}
+	var shown error
+	if still, crawling := answeredAt(), answeredAt(1); crawling > still+electedAt {
+		shown = fmt.Errorf("a write took %v, and %v when the link stood still", crawling, still)
+	}
+	knownissue.Expect(t, "frozen-node-seems-narrow", shown)
 }
