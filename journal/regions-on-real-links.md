@@ -17,7 +17,7 @@ Nine servers and three generators are in three sites, with round trips of 25, 45
 
 ## The answer
 
-**Regions work on real links, and miss their goals for the tail.** [The manual](../docs/regions.md#what-distance-costs) has the figures. The build was 0aead88c, and the run took 29 core-hours.
+**Regions work on real links, and miss their goals for the tail.** [The manual](../docs/regions.md#what-distance-costs) has most of the figures. The build was 0aead88c, and the run took 29 core-hours.
 Each server had four cores and 24 million rows, and each of 72 stores had one client, in its home. The kernels used BBR. The hosts took up to 1.8 cores from a server, and 4 of six from a generator.
 
 | Goal | We expected | We found | |
@@ -37,6 +37,7 @@ None of them gave up. The generators, when their hosts stalled them, left 175,00
 No answer was wrong during any trial, `larch verify` passed, and two of the long run's three audits found nothing. **The third reported 8,142 wrong answers, and the mistake was ours.**
 It was still reading when we started the next trial on the same machine and keys, whose carts it then saw for 50 s. The report does not say when each was found, so we cannot show that none came before.
 That region's counts after its long absence are thus checked only by the 90 s of traffic that followed, and by verify. A generator now locks its ledger, and a second one is refused.
+[An independent review](the-tail-across-regions.md#the-void-audit) repeated the trial twice with one generator, found no wrong answer, and got the same kind of report from two.
 
 The audit was slow because a generator keeps only 2,048 commands in flight once answers take over 30 ms. That is 40,000 reads a second at 50 ms, and is not mended.
 
@@ -56,7 +57,7 @@ The load took 21, 24 and 30 s on the three generators, before any delay was set,
 
 **Why the last were last.**
 
-- After a loss, nearly all commands were answered within 2 s. A few waited until the fourth or fifth second. Their callers' pauses had by then doubled to 1.6 s, and that counts. We did not separate the two.
+- After a loss, nearly all commands were answered within 2 s. A few waited until the fourth or fifth second. Their callers' pauses had by then doubled to 1.6 s, and that counts. [A later look](the-tail-across-regions.md#after-a-regions-loss) separated the two, and found two bugs.
 - The slowest commands of all, at 7 to 8.6 s, came at other times: at the restart, under losses, and during and after the long cut. At the restart and the thaw, a node with two cores stolen was refusing commands, as [in the larger cluster](flat-cost.md#what-stands-in-the-way).
 - The return went by snapshots, about 30 for each of the three nodes, and all three finished within the same 2 s.
 
