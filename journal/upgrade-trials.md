@@ -9,7 +9,7 @@ are those which one release makes and another ends. An independent review tried 
 
 Two or three callers each own their keys, and so know the one right answer to each command. They reserve, change, extend, sell in part, commit and release
 carts of up to 60 lines, in one range and across ranges. They also transfer, force shortfalls, keep single holds, race commits against expiries, and use the
-removed `ReserveCart`. Over a sixth of their commands are repeats or latecomers, drawn mostly from the oldest. Each batch goes by Redis or by an old or a new Go client, at random,
+removed `ReserveCart`. About a sixth of their commands are repeats or latecomers, drawn mostly from the oldest. Each batch goes by Redis or by an old or a new Go client, at random,
 and whatever is undecided goes again by another.
 
 After each stage the callers stand still. Then `larch verify` must pass, and every count, open cart and listing of holds must equal the ledger. One cursor, which the old release
@@ -26,7 +26,7 @@ No trial lost a write or gave a wrong answer.
 
 | From | Trial | Runs |
 |---|---|---|
-| 1b15e70e | Roll forward and back; forward again with kills, wiped disks and kills of all; finalize under traffic; a rule; regions. About 260,000 commands a run, and none waited over 1.5 s in the last stage. | Three nodes with TLS and tokens; three, all killed as they finalized; five with TLS, one paused and killed as they finalized |
+| 1b15e70e | Roll forward and back; forward again with kills, wiped disks and kills of all; finalize under traffic; a rule; regions. About 260,000 commands a run. The slowest batch, with its retries, took 2.9 s. | Three nodes with TLS and tokens; three, all killed as they finalized; five with TLS, one paused and killed as they finalized |
 | | All three old builds are started on finalized folders, one stopped and one killed. Each exits, and every file keeps its checksum. | In each of those runs |
 | | 20 million rows and 250,000 open carts, at the default sizes, on a disk. Finalizing took 1.4 s, and rules then merged 537 ranges into 12 in 20 s. Every cart was sold, and every row compared. | One |
 | | Five replicas, with each binary changed over a reboot, and a node added and one removed before going back | One |
