@@ -60,6 +60,15 @@ The first half of these ran on 9d16ade5, and the rest on f602204b5.
 From a fresh clone with only Go and make on the `PATH`, `make build`, each `larch` command of the README and `make demo` did as it says. So did its Redis and Python examples, given those tools.
 The amd64 archive ran the demo in another folder, with an empty environment but for `TMPDIR`. The wheel and the npm tarball were installed there, and ran the examples' checkouts.
 
+`make test` was begun once in such a clone, with a C compiler, cold caches, and not as root. The machine's load was 170 to 360 on 32 cores, and the run was stopped after 27 minutes.
+By then 202 runs of packages had passed, eight were cut short, and the linters and the racing nodes had not begun. `make test-sdk` passed by itself, skipping all of Python and TypeScript.
+Twelve other tests were skipped for want of promtool, curl, Chromium, HAProxy, redis-py or redis-benchmark. Two tests failed, and were not run again. Both seem to depend on the machine's speed:
+
+| Test | How it failed |
+|---|---|
+| `TestAFloodOfLargeValuesIsSlowedAndFitsInMemory` | In one round 130 of 3,000 reads were served, and 52 were refused hastily, where it allows a tenth of those served. |
+| `TestCartsPassACorrectStore/long` | None of its 192 carts was committed. 102 were released, and 90 expired. No answer was wrong. |
+
 ## What we got wrong
 
 The first ledger expected `OK` for the release of an unknown cart after a recovery, and the first script waited for a rule's merges just after one. [The manual](../docs/recovery.md#carts-after-a-recovery)
