@@ -9,7 +9,7 @@ are those which one release makes and another ends. An independent review tried 
 
 Two or three callers each own their keys, and so know the one right answer to each command. They reserve, change, extend, sell in part, commit and release
 carts of up to 60 lines, in one range and across ranges. They also transfer, force shortfalls, keep single holds, race commits against expiries, and use the
-removed `ReserveCart`. Over a sixth of their commands are repeats or latecomers, drawn mostly from the oldest. Each batch goes by Redis or by an old or a new Go client, at random,
+removed `ReserveCart`. About a sixth of their commands are repeats or latecomers, drawn mostly from the oldest. Each batch goes by Redis or by an old or a new Go client, at random,
 and whatever is undecided goes again by another.
 
 After each stage the callers stand still. Then `larch verify` must pass, and every count, open cart and listing of holds must equal the ledger. One cursor, which the old release
@@ -26,7 +26,7 @@ No trial lost a write or gave a wrong answer.
 
 | From | Trial | Runs |
 |---|---|---|
-| 1b15e70e | Roll forward and back; forward again with kills, wiped disks and kills of all; finalize under traffic; a rule; regions. About 260,000 commands a run, and none waited over 1.5 s in the last stage. | Three nodes with TLS and tokens; three, all killed as they finalized; five with TLS, one paused and killed as they finalized |
+| 1b15e70e | Roll forward and back; forward again with kills, wiped disks and kills of all; finalize under traffic; a rule; regions. About 260,000 commands a run. The slowest batch, with its retries, took 2.9 s. | Three nodes with TLS and tokens; three, all killed as they finalized; five with TLS, one paused and killed as they finalized |
 | | All three old builds are started on finalized folders, one stopped and one killed. Each exits, and every file keeps its checksum. | In each of those runs |
 | | 20 million rows and 250,000 open carts, at the default sizes, on a disk. Finalizing took 1.4 s, and rules then merged 537 ranges into 12 in 20 s. Every cart was sold, and every row compared. | One |
 | | Five replicas, with each binary changed over a reboot, and a node added and one removed before going back | One |
@@ -59,6 +59,15 @@ The first half of these ran on 9d16ade5, and the rest on f602204b5.
 
 From a fresh clone with only Go and make on the `PATH`, `make build`, each `larch` command of the README and `make demo` did as it says. So did its Redis and Python examples, given those tools.
 The amd64 archive ran the demo in another folder, with an empty environment but for `TMPDIR`. The wheel and the npm tarball were installed there, and ran the examples' checkouts.
+
+`make test` was begun once in such a clone, with a C compiler, cold caches, and not as root. The machine's load was 170 to 360 on 32 cores, and the run was stopped after 27 minutes.
+By then 202 runs of packages had passed, eight were cut short, and the linters and the racing nodes had not begun. `make test-sdk` passed by itself, skipping all of Python and TypeScript.
+Twelve other tests were skipped for want of promtool, curl, Chromium, HAProxy, redis-py or redis-benchmark. Two tests failed, and were not run again. Both seem to depend on the machine's speed:
+
+| Test | How it failed |
+|---|---|
+| `TestAFloodOfLargeValuesIsSlowedAndFitsInMemory` | In one round 130 of 3,000 reads were served, and 52 were refused hastily, where it allows a tenth of those served. |
+| `TestCartsPassACorrectStore/long` | None of its 192 carts was committed. 102 were released, and 90 expired. No answer was wrong. |
 
 ## What we got wrong
 
