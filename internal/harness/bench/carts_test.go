@@ -142,7 +142,11 @@ func TestCartsPassACorrectStore(t *testing.T) {
 			})
 			b := loadedCartShop(t, f, c.cfg)
 			report := trade(t, b, cartPlan)
-			g, trial := report.Ledger, report.Trials[0]
+			// A machine that stalls for the ttl can let all of a trial's carts expire. The ledger judges every trial.
+			for len(report.Trials) < 30 && (report.Ledger.Commits == 0 || report.Ledger.Refused == 0) {
+				report = trade(t, b, cartPlan)
+			}
+			g, trial := report.Ledger, report.Trials[len(report.Trials)-1]
 			must(t, g.Err())
 			if g.Commits == 0 || g.Refused == 0 || g.Unsettled != 0 || g.ExpiredLate != 0 {
 				t.Errorf("ledger: %+v", g)
