@@ -136,6 +136,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Beside carts at 60% of the held rate, only growth turned shoppers away](faults-with-carts.md) | A learner was given its range before it had applied its log. Catching up is what is slow now. |
 | [A cart costs the same on 24 servers as on six, but more commands are given up](flat-cost.md) | We expected the busiest node's cores to give out. Nodes refused while their hosts took time away. |
 | [Regions hold on real links, and miss their goals for the tail](regions-on-real-links.md) | We expected 1% of lost packets to starve the links. Under BBR they carried the rate. |
+| [Across regions the void audit was the generator's, a failover had two bugs, and writes still miss their p99](the-tail-across-regions.md) | We expected the slow commands to be only the callers' pauses. |
 | [A sale holds 18,750 carts a second; many clients and a shop without a rule miss their goals](other-traffic.md) | Profile-guided optimisation showed no gain. |
 | [A held row gets a short form, and a table of recent keys names a key's run](recent-keys.md) | We aimed to halve the cost of storage, and took off a fifth to a third, mostly by the short form. |
 | [A cart's history takes 393 bytes, and two fifths of those are random names](history-is-mostly-names.md) | We expected the lines' changes to be most of the waste. The records' were. |
@@ -200,6 +201,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A stopping node waits for the balancers that it has seen, and refuses nothing](planned-stop.md) | We thought that writes had to be refused for connections to become quiet. |
 | [A misspelt setting is an error only where it would change what the verb does](unknown-settings.md) | None is recorded. |
 | [Close every folder to the old build before anything new is written](rolling-upgrades.md) | We took a folder's label for proof that finalizing had begun. Two kinds of folder would have finalized a cluster unasked. |
+| [Try each upgrade with the real releases, against an exact ledger](upgrade-trials.md) | Our tests recovered the folders of formats 9 and 10, where they claimed to open them. |
 | [A build reads every format, and talks only with its neighbours](reading-every-format.md) | We first refused every node of a distant build that asked a seed, so one wrongly upgraded node might have stopped the others. |
 | [The number of replicas changes while the cluster serves](changing-replicas.md) | We expected the fewest copies, and no more copysets than before. |
 | [Two old copies and a crash, among five, wait for the operator](two-copies-and-a-crash.md) | We thought that catching up in 60 s could be promised there. |

@@ -685,3 +685,5 @@ An independent review read the rows above that had had no second reader, and the
 | Tests of disk space, stalls and the history's budget | They [moved with their code](dividing-the-host.md). Others were renamed for *peg*, *nonce* and *replacement*. | No assertion changed. |
 
 The review did not read the deleted tests of the Go client's former cart API, the replaced mutants, or the old tests of stamps and gates.
+
+`TestCartsPassACorrectStore` is no fault test. It now runs further trials until one has sold a cart, since [a stalled machine](upgrade-trials.md#installing) let all of one trial's expire. Its assertions are the same, and it had no second reader.

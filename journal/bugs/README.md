@@ -71,6 +71,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)
 - [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
 - [Where hosts steal processor time, nodes refuse commands beside idle cores, and leaderships do not rest](stolen-time-brings-refusals.md)
+- [A busy Go client takes a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
 
 These are mended from format 11, and remain until an upgrade is finalized:
 
@@ -636,6 +637,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 - [An export went on asking a node that could reach no range](export-asks-one-seed.md)
 - [A follower that could not keep up with an import filled its disk with log](slow-follower-fills-disk.md)
+- [A client passed over a new leader that had once handed its ranges on](new-leader-is-passed-over.md)
 - [With one replica, a crash just after a move needs `larch recover`](crash-after-move-needs-recover.md)
 - [With one replica, a node waits after a planned stop until another hears it](offer-waits-for-a-witness.md)
 - [With one replica, a copy that is not believed shuts out its original](refused-copy-locks-out-original.md)
