@@ -4,7 +4,7 @@
 Redis and PostgreSQL had goals, but no trial that went on until it missed.
 
 **Every figure is one trial of 8 to 12 s on 20 million rows, of build 1f864e58.** Small, young stores flatter, and one bad second fails such a trial.
-No answer was wrong, of 313 million that Larch and PostgreSQL gave.
+No answer was wrong, of 313 million that Larch and PostgreSQL gave. [Later sittings](the-remaining-goals.md) repeated some of these.
 
 | Traffic | Goal | Held | First missed | Verdict |
 |---|---|--:|--:|---|
