@@ -82,7 +82,7 @@ The manual had said 63 bytes on disk, and now says 69. Its figures for memory st
 
 ## Without a rule, in 520 ranges
 
-`--keys 260000000 --no-rule --ranges 520 --warmup 6s --duration 10s`, on three nodes of f602204b, in one run. Our time limit cut off its closing audit, and with that its report, so we lack the number of ranges at the end.
+`--keys 260000000 --no-rule --ranges 520 --warmup 6s --duration 10s`, on three nodes of f602204b, in one run. Our time limit cut off its closing audit, and with that its report, so we lack the number of ranges at the end. No trial had a wrong answer.
 
 | Carts/s | p99s | CPU µs a cart |
 |--:|---|--:|
@@ -97,8 +97,8 @@ The manual had said 63 bytes on disk, and now says 69. Its figures for memory st
 | | **11.1, 20.9, 18.9, 14.0** | 801 |
 | | **11.5, 22.1, 20.4, 14.6** | 831 |
 
-At each rate the first trial, which follows the largest fill, was the worst. At 12,000 the nodes used 3.2 to 3.4 cores each, and missed by 1 or 2 ms in the later trials. Only reserves and commits missed there, which take two rounds of consensus.
-Five times the ranges and thirteen times the rows cost only 5% more CPU than [the small shop](other-traffic.md#carts-that-span-ranges-and-long-ones).
+At each rate the first trial, which follows its fill, was the worst. At 12,000 the nodes used 3.2 to 3.4 cores each, and missed by 1 or 2 ms in the later trials. Only reserves and commits missed there, which take two rounds of consensus.
+Five times the ranges and thirteen times the rows cost only 5 to 11% more CPU than [the small shop](other-traffic.md#carts-that-span-ranges-and-long-ones).
 The profile is flat: look-ups 23%, executing 15%, sockets 12%, saves 8%, the log 7% and merges 6%. Apart from system calls, no function has over 3.5%. We saw no small change that would help.
 
 ## Bulk work
@@ -120,5 +120,5 @@ About five seconds of a rebuild or a restore do not depend on its size.
 
 ## The client packages
 
-One run of `make bench-sdk` made [the manual's table](../docs/clients.md#speed), on eight cores of their own while a load ran on the others. TypeScript's reads by 64 callers went from 1.43 to 1.29, and its batch of 500 reads from 1.21 to 1.27, with no change meant for either.
+One run of `make bench-sdk` made [the manual's table](../docs/clients.md#speed), on eight cores of their own while a load ran on the others. TypeScript's reads by 64 callers went from 1.43 to 1.29, and its batch of 500 reads from 1.21 to 1.27.
 When the bare library also returns exact counts, the first is 1.11, so most of that gap is the price of exact counts.
