@@ -72,6 +72,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
 - [Where hosts steal processor time, nodes refuse commands beside idle cores, and leaderships do not rest](stolen-time-brings-refusals.md)
 - [A busy Go client takes a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
+- [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
 These are mended from format 11, and remain until an upgrade is finalized:
 
@@ -91,7 +92,6 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A library can keep a command through an outage, and send it again after the id window](library-resends-after-window.md)
 - [A very long pipeline can outlast its library's timeout](long-pipeline-outlasts-library.md)
 - [A Redis library resends a plain write whose reply was lost](library-resends-after-lost-reply.md)
-- [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
 ## Mended
 
