@@ -406,9 +406,11 @@ func (s *Shop) till(r *rand.Rand) {
 	}
 }
 
-// split cuts among the newest carts and their keys.
+// split cuts among the newest carts and their keys, and among those that are exported. The cuts come together, since
+// `larch status --wait` needs a moment at which a rule has undone them all.
 func (s *Shop) split(r *rand.Rand) {
-	s.larch("split", keyName(r.IntN(lanes), max(0, int(s.serial.Load())-r.IntN(20))), product(r.IntN(products)))
+	newest := keyName(r.IntN(lanes), max(0, int(s.serial.Load())-r.IntN(20)))
+	s.larch("split", newest, product(r.IntN(products)), pick(r, twins[0][1], accounts[1]))
 	time.Sleep(3 * time.Second)
 }
 

@@ -39,7 +39,7 @@ func (s *Shop) openBooks() *Books {
 }
 
 func (b *Books) habits() []func(*rand.Rand) {
-	return []func(*rand.Rand){b.sellTwins, b.sellTwins, b.sellTwins, b.move, b.move, b.partTwins, b.export}
+	return []func(*rand.Rand){b.sellTwins, b.sellTwins, b.sellTwins, b.move, b.move, b.export}
 }
 
 // name lies among the exported keys, or outside them.
@@ -76,15 +76,6 @@ func (b *Books) sellTwins(r *rand.Rand) {
 func (b *Books) move(r *rand.Rand) {
 	name, order, units := b.fresh(r), r.Perm(len(accounts)), 1+r.IntN(1000)
 	b.attempt(r, fmt.Sprintln("STOCK.ADJUST", name, accounts[order[0]], -units, accounts[order[1]], units, receipt(name), 1))
-}
-
-// partTwins puts a boundary between the keys of one store, and takes it away unless a rule has done so.
-func (b *Books) partTwins(r *rand.Rand) {
-	key := pick(r, twins[0][1], accounts[1])
-	b.larch("split", "--timeout", "5s", key)
-	time.Sleep(between(r, 0, 2*time.Second))
-	b.merge(key, 5*time.Second)
-	time.Sleep(between(r, 0, 4*time.Second))
 }
 
 func (b *Books) export(*rand.Rand) {
