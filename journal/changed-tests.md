@@ -687,3 +687,9 @@ An independent review read the rows above that had had no second reader, and the
 The review did not read the deleted tests of the Go client's former cart API, the replaced mutants, or the old tests of stamps and gates.
 
 `TestCartsPassACorrectStore` is no fault test. It now runs further trials until one has sold a cart, since [a stalled machine](upgrade-trials.md#installing) let all of one trial's expire. Its assertions are the same, and it had no second reader.
+
+| Test | What changed | Verdict of a second reader |
+|---|---|---|
+| Scenario `state-goes-back` | Its seed is 1, and not 2. It passed with either, but seed 2 no longer flipped a bit that shows its mutant. | Stricter |
+| The mutant `missed-splits-await-elections` | It removes both ways of asking for missed splits, since either now hides the loss of the other. A new mutant removes just the one. | As strict |
+| The recorder's cart trials | A second splitting caller had been added, and `larch status --wait` then found no moment without a cut to undo. Its key went to the first caller. | The callers, their timing and the limits are those from before that addition. The exported keys are no longer merged by hand. |
