@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 var regionNames = []string{"east", "central", "west", "north", "south"}
@@ -218,4 +219,21 @@ func TestARangeDoesNotWaitForAHomeThatIsDraining(t *testing.T) {
 			t.Errorf("with its first home %v, a range that is led from its second has the obstacle %v", state, got)
 		}
 	}
+}
+
+// A range that may not go home must either count as following its rule, or have an obstacle that says why.
+func TestKnownIssueARangeWaitsUnexplainedForAHomeThatIsPressed(t *testing.T) {
+	homeward := func(strain Strain) (keyspace.NodeID, error) {
+		v, r := wholeView(ruled(regionalFleet(3, 1, 1, 1), homeIn("west", "central")), 2), under(0, Copyset{1, 2, 3})
+		v.Nodes[3].Strain = strain
+		return NewBalancer(v).Homeward(r, func(keyspace.NodeID) bool { return true }), v.Misplacement(r)
+	}
+	if to, _ := homeward(AtEase); to != 3 {
+		t.Fatalf("with its home at ease, the range would be led by n%d", to)
+	}
+	var shown error
+	if to, obstacle := homeward(Pressed); to == 0 && obstacle == errAwayFromHome {
+		shown = fmt.Errorf("the range stays where it is, and says only that %w", obstacle)
+	}
+	knownissue.Expect(t, "busy-home-stays-unled", shown)
 }
