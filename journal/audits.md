@@ -2,6 +2,11 @@
 
 [The audits](../audit) judge [the promises](../docs/guarantees.md). This entry has their runs, the latest first.
 
+## With format 11, on `2cdbc8b4`
+
+Of 88 promises, 61 held, 22 held in part, two were broken and three were not checked. No answer was wrong and nothing was lost. Both broken ones are limits of time, on starved cores.
+[Its own page](promises-with-format-11.md) has every run.
+
 ## The Python audit and power cuts, on `92bb1ede`
 
 An independent review ran 11 of the audit's 19 scenarios, once each, with seed 1 and folders in memory. **It found no loss and no wrong count** in 1.29 million
