@@ -693,3 +693,5 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Scenario `state-goes-back` | Its seed is 1, and not 2. It passed with either, but seed 2 no longer flipped a bit that shows its mutant. | Stricter |
 | The mutant `missed-splits-await-elections` | It removes both ways of asking for missed splits, since either now hides the loss of the other. A new mutant removes just the one. | As strict |
 | The recorder's cart trials | A second splitting caller had been added, and `larch status --wait` then found no moment without a cut to undo. Its key went to the first caller. | The callers, their timing and the limits are those from before that addition. The exported keys are no longer merged by hand. |
+| The recorder's trials in regions | They go on after a failed wait, so that their record is judged. | As strict: they still fail. |
+| The recorder's new check `lost-region-not-named` | After it had failed, and before it landed, it came to allow 10 s, and any problem if the region is only cut off. | **Looser** than its first draft. The manual promises no more. |

@@ -71,7 +71,7 @@ Its profile is flat: no function has over 4% of it.
 
 ## The second run: 8b157b5b, at 25,000 carts a second
 
-**It held.** None of 929 million answers was wrong, no command was refused or sent twice, and no cart expired late. The ledger was in memory. [The manual](../docs/performance.md#forty-minutes) has a plot.
+**It held.** None of 929 million answers was wrong, no command was refused or sent twice, and no cart expired late. The ledger was in memory.
 This build has [cheaper surveys](bugs/surveys-outlast-their-lead.md), [shorter rows and tables of recent keys](recent-keys.md), and [a tighter history](history-is-mostly-names.md). Those pages have each change's own gain.
 The two runs did not alternate, and a higher rate and quieter neighbours also make a cart cheaper.
 
@@ -110,13 +110,38 @@ Only four syncs took over 20 ms, so this time the tail is not the disk's. We sus
 **Higher rates.** On that store afterwards, with its carts opened anew, each had one trial of 60 s, with no closing audit. 30,000 held, with p99s of 9.5 ms for reads and 15.3 for commits, at 95 µs a cart and replica.
 33,750 missed, with 14.1 and 21.2, at 89 µs. Neither had a command refused. A minute is too short to meet the worst moments of a long run.
 
+## The third run: 9d16ade5, at 30,000 carts a second
+
+**It held.** None of 1,109 million answers was wrong, and no cart expired late. [The manual](../docs/performance.md#forty-minutes) has a plot. The way of a cart is nearly that of the second run, and a higher rate makes it cheaper.
+
+The other ten cores were compiling and testing through the warm-up, at a load of about 100. In its thirteenth minute the p99 of writes was 53 to 100 ms for 40 s, 4,884 attempts were refused, and 2 commands were given up. We did not trace that.
+In the last 15 minutes the machine was quiet, and nothing was refused or sent twice.
+
+| | Measured | The limit, counted as above |
+|---|---|---|
+| **CPU for a cart and replica** | 95 µs | 60 |
+| **A read: the typical one; the slowest 1%** | 5.9; 10.7 ms | 0.06 ms |
+| **A reserve** | 6.4; 15.9 ms | 0.13 to 0.5 ms |
+| **A commit** | 6.5; 15.9 ms | The same |
+| **The 900 seconds, by their p99 of writes: half; 90%; the worst** | 11.0; 16.5; 72 ms. Fifty-one were above 20. | |
+| **A node's cores: computing** | 60% | |
+| **In the kernel: sockets, files and interrupts** | 12 to 13% | |
+| **Idle, with a write or a sync under way** | 7%. The disk took 256 MB and 2,700 flushes a second, and was busy for 43% of the time. | |
+| **Idle, waiting for callers or the next round** | 19 to 20% | |
+| **Taken by the VM's host** | 0.2% | |
+| **The least and the most busy node** | 2.82 and 2.85 cores | |
+| **CPU µs, from the last three profiles** | Look-ups 25, executing 20, merges 18, saves 9, sockets 7, the log 2, checksums 1, and the rest 15 | 15, 13, 7, 5, and 20 for all else |
+
+**Why the last were last.** Of the 3,635 entries that took over 20 ms, 2,303 had waited longest for replication, 462 for their queue, and 870 for applying. Three quarters of them fell in two spells, of one second and of five.
+Only nine syncs took over 20 ms. No leadership moved.
+
 ## What stands in the way
 
-A cart now costs 1.7 times the limit. No one thing makes up the rest.
+A cart now costs 1.6 times the limit. No one thing makes up the rest.
 
 | | The measurement that shows it |
 |---|---|
-| The p99 reaches 20 ms while a fifth of the cores are idle | On 20 million rows, trials [miss at 3.2 to 3.4 busy cores](other-traffic.md) of four. At 103 µs that is about 31,000 carts a second. |
+| The p99 reaches 20 ms while a fifth of the cores are idle | On 20 million rows, trials [miss at 3.2 to 3.4 busy cores](other-traffic.md) of four. At 95 µs that is about 34,000 carts a second. |
 | Look-ups read pages from files | 18% miss the buffer pool, since 900 million rows do not fit 4 GiB. |
 | Executing has no hot spot | No function has over 4% of it, and [profile-guided optimisation](other-traffic.md#profile-guided-optimisation-showed-no-gain) showed no gain. |
 | Every replica does nearly all of a write's work | The node that led 7 ranges was as busy as those that led 9. That is by design, since trusting the leader lost data. |
