@@ -1,14 +1,17 @@
 package rebalancer_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 )
 
-func TestANodeThatReturnsLeadsABusyRangeOnlyOnceItHasWarmedIt(t *testing.T) {
-	s := &shop{ranges: 9, fleet: newFleet(t, 3, 1, func(c *cluster.Config) {
+// newShopWithColdNode has just restarted the second node of three, which warms no range until resume is called.
+func newShopWithColdNode(t *testing.T) (s *shop, resume func()) {
+	s = &shop{ranges: 9, fleet: newFleet(t, 3, 1, func(c *cluster.Config) {
 		c.Rebalancer.SplitRate, c.Host.TreeBytes, c.Host.FlushPeriod = 0, 1, time.Second
 	})}
 	s.split(s.ranges)
@@ -19,15 +22,31 @@ func TestANodeThatReturnsLeadsABusyRangeOnlyOnceItHasWarmedIt(t *testing.T) {
 	s.Run(2 * time.Second)
 	returning.Start()
 	s.Require("it has started", time.Second, func() bool { return returning.Member() != nil })
-	var resume func()
 	for _, pool := range returning.Process().Pools() {
 		if pool.Name == "warm-up" {
 			resume = pool.Stall()
 		}
 	}
+	return s, resume
+}
+
+func TestANodeThatReturnsLeadsABusyRangeOnlyOnceItHasWarmedIt(t *testing.T) {
+	s, resume := newShopWithColdNode(t)
 	if s.Run(7 * time.Second); s.leaders(2) > 0 {
 		t.Errorf("it leads %d ranges, and has read no file", s.leaders(2))
 	}
 	resume()
 	s.Require("it leads", 2*time.Second, func() bool { return s.leaders(2) >= 2 })
+}
+
+// Whoever reboots machines in turn stops the next as soon as the last one is ready.
+func TestANodeIsNotReadyForTheNextStopWhileItIsCold(t *testing.T) {
+	s, resume := newShopWithColdNode(t)
+	defer resume()
+	var shown error
+	if isReady := s.Await(100*time.Millisecond, 7*time.Second, s.Machine(2).Ready); isReady {
+		s.Require("the next node has left", 10*time.Second, leave(s.Machine(3)))
+		shown = fmt.Errorf("n2 was ready before it had read a file, so n1 now leads %d ranges, and n2 leads %d", s.leaders(1), s.leaders(2))
+	}
+	knownissue.Expect(t, "busy-stop-refuses", shown)
 }
