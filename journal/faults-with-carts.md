@@ -1,7 +1,7 @@
 # Beside carts at 60% of the held rate, only growth turned shoppers away
 
 **Problem.** The mechanisms for [leadership](capacities.md), [chores](chores.md) and [large snapshots](large-snapshots.md) had each been built and tested alone. No fault had been timed with carts at the peak.
-[The manual](../docs/faults.md#what-faults-cost) has the table that came of this. No answer was wrong in any run.
+No answer was wrong in any run. Most of these shops were small, and [a later page](faults-at-full-size.md) has the full size.
 
 **Wrong guesses.** We expected trouble from followers' lag at a failover, from cold buffer pools, and from 23 stores that do not divide evenly. None showed. Two survivors took 2.2 to 2.8 of their four cores, where three nodes took 2.2,
 since every replica executes every write already.
@@ -61,7 +61,7 @@ We blamed the 200 ms between two fetches of the topology. But skipping that gap 
 
 ## In turn with 1b15e70e
 
-The manual's small shop ran as three clusters side by side, and the two releases took turns three times. The last release ran by `--node-binary`, at 1,500 carts a second.
+A small shop ran as three clusters side by side, and the two releases took turns three times. The last release ran by `--node-binary`, at 1,500 carts a second.
 
 ```sh
 shop="bin/larch bench --local --cores 2 --memory 1GiB --profile larchmont --stores 12 --id-window 24h --time-scale 10 --fill none --warmup 5s"
@@ -71,13 +71,43 @@ $shop --keys 12000000 --rate 6750 --duration 25s --fault-for 18s --fault half-cp
 $shop --keys 12000000 --rate 4050 --duration 20s --fault-for 8s --nodes 6 --cores 1 --fault zone-cut
 ```
 
+Three two-core nodes with 1 GiB had 36 million rows, on a quiet 32-core AMD EPYC VM that ran three such clusters at once. Trials lasted 15 to 27 s, and the calm p99 was 9 to 20 ms.
+Each release was offered about 60% of its own rate: 6,750 carts a second, and 1,500 for 1b15e70e. Each cell lists the runs.
+
+| Fault | Slowest command, ms | The p99 was normal after, s | Attempts refused | 1b15e70e: slowest, ms |
+|---|--:|--:|--:|--:|
+| A node is killed | 81, 436 | 1, 1 | 0, 311 | 76, 195, 172 |
+| It loses power | 93, 54, 55 | 1, 0, 1 | 0 | 71, 57, 237 |
+| It boots, with an empty page cache | 124, 90, 152 | 1, 1, 1 | 0 | 108, 94, 94 |
+| A node is frozen | 463, 477 | 1, 1 | 0 | 713, 457, 453 |
+| A node is cut off from its peers | 758, 786 | 4, 1 | 2,440; 2,267 | 750, 467, 532 |
+| A zone of two nodes is cut off | 504; 1,294; 733 | 1, 1, 1 | 284; 8,299; 1,370 | 469, 696, 672 |
+| Three planned reboots | 74, 47, 50 | 5, 4, 4 | 0 | 87, 99, 55 |
+| A node has half of its cores | 25, 55, 38 | 0, 8, 0 | 0 | 44, 58, 50 |
+| Three nodes become six | 297, 234, 232 | 7, 2, 2 | 0 | Not run |
+| A node is rebuilt, which took 12, 21 and 24 s | 45, 68, 42 | 4, 17, 3 | 0 | Not run |
+
+A normal second has a p99 within 20 ms, or twice the calm one. The zone's cluster had six one-core nodes, 60% of those rates, and a calm p99 of 19 to 34 ms. It and the halved node had 12 million rows.
+The last two rows had 60 and 120 million, and 6,000 carts a second for 45 s.
+
+![The p99 of each second while three nodes become six, with and without waiting for newcomers and copying files](growth.svg)
+
 At this size the last release gave nothing up either. So the table shows that faults cost about the same at 4.5 times the rate, and not that they have become cheaper.
 The second command has only two runs of the new build: in the third, two clusters chose the same port. Its nodes were behind the proxies that a cut needs. Trials were shorter than the goal's minute.
 
 ## At full size
 
 One run of each on a Xeon VM whose other cores were busy, with 900 million rows that 40 minutes of checkout had aged, and 4.2 million open carts. That machine had run 18,000 carts a second, so 13,500 was probably more than 60% of its limit.
-It ran with `--cold`, a fill and no time scale. The manual has those figures. Nothing was refused or given up. The roll's second reboot was the hardest: the first node was ready but still warming, so one node led 22 of 25 ranges for some seconds, at a p99 of 20 to 27 ms.
+It ran with `--cold`, a fill and no time scale. Each trial had 33 s, with a fault of 14 s and a calm p99 of 10 to 15 ms. Nothing was refused or given up. The roll's second reboot was the hardest: the first node was ready but still warming, so one node led 22 of 25 ranges for some seconds, at a p99 of 20 to 27 ms.
+
+| Fault | Slowest command, ms | The usual second's p99, ms | The node was ready after |
+|---|--:|--:|--:|
+| A node is killed, and restarts | 90 | 11 | Over 19 s |
+| It loses power, and boots | 161 | 9 | Over 19 s |
+| It is frozen, and thaws | 477 | 10 | |
+| Two planned reboots | 56, 96 | 11, 20 | 14 s, and over 18 |
+| It has half of its cores | 43 | 14 | |
+| An export, or `verify`, which did not end | 28, 38 | 10, 9 | |
 
 The routine checksums of that cluster differed, on all three replicas. An earlier build of the unreleased format had written its folders, and the bytes of that format had since changed.
 A small folder of that build differed at once in the same way. A fresh cluster after the same faults did not, nor did a folder of the last release.
@@ -104,5 +134,13 @@ bin/larch bench --local --profile larchmont --keys 12000000 --id-window 24h --ti
   --rate 13500 --warmup 4s --duration 17s --fault-size 1000000 --fault import,export,scan,verify,backup
 ```
 
-The manual has the results. Against the median, the usual second's p99 was 1.0 to 1.7 times the calm one, so the goal of 1.5 was missed in 7 runs of 15. No export, scan or `verify` ended within its 17 s, and we did not run any to its end.
+| Beside checkout | The usual second's p99, ms | It took, s |
+|---|--:|--:|
+| An import of a million rows | 7.2, 9.0, 7.2 | 3.1, 5.1, 4.5 |
+| A backup | 8.1, 8.3, 8.4 | 3.1, 5.5, 3.5 |
+| An export | 5.6, 7.4, 8.6 | Over 17 |
+| A scan | 6.9, 6.6, 8.6 | Over 17 |
+| `verify` | 5.2, 8.2, 7.5 | Over 17 |
+
+Against the median, the usual second's p99 was 1.0 to 1.7 times the calm one, so the goal of 1.5 was missed in 7 runs of 15. No export, scan or `verify` ended within its 17 s, and we did not run any to its end.
 At the peak a node is already near the 60% up to which chores may fill it, so they get little more than their floor. A higher figure would end them sooner, and raise that p99.
