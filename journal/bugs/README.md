@@ -27,6 +27,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 [Known issues](../../docs/known-issues.md) lists these for users. Many are mended in part, and each page says what remains.
 Others share [the page on histories that look alike](../histories-alike.md).
 
+- [A range stays away from a home that is short of CPU, and `status --wait` does not say why](busy-home-stays-unled.md)
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
@@ -71,6 +72,8 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)
 - [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
 - [Where hosts steal processor time, nodes refuse commands beside idle cores, and leaderships do not rest](stolen-time-brings-refusals.md)
+- [A busy Go client takes a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
+- [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
 These are mended from format 11, and remain until an upgrade is finalized:
 
@@ -90,7 +93,6 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A library can keep a command through an outage, and send it again after the id window](library-resends-after-window.md)
 - [A very long pipeline can outlast its library's timeout](long-pipeline-outlasts-library.md)
 - [A Redis library resends a plain write whose reply was lost](library-resends-after-lost-reply.md)
-- [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
 ## Mended
 
@@ -636,6 +638,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 - [An export went on asking a node that could reach no range](export-asks-one-seed.md)
 - [A follower that could not keep up with an import filled its disk with log](slow-follower-fills-disk.md)
+- [A client passed over a new leader that had once handed its ranges on](new-leader-is-passed-over.md)
 - [With one replica, a crash just after a move needs `larch recover`](crash-after-move-needs-recover.md)
 - [With one replica, a node waits after a planned stop until another hears it](offer-waits-for-a-witness.md)
 - [With one replica, a copy that is not believed shuts out its original](refused-copy-locks-out-original.md)
