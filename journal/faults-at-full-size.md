@@ -48,7 +48,8 @@ So [a snapshot is no quicker](bugs/catching-up-outlasts-a-minute.md). The rebuil
 
 ## Runs that the manual's tables leave out
 
-In the last seven minutes of the second sitting, the host took about 600 core-seconds from the machine, and the calm p99 rose to 34 to 42 ms. Peers' traffic also went through the generator's proxies then. Nothing was given up.
+In the last ten minutes of the second sitting, the host took about 600 core-seconds from the machine, and peers' traffic went through the generator's proxies. The manual's three cuts came first.
+The calm p99 then rose to 34 to 42 ms. Nothing was given up.
 
 | | |
 |---|---|
