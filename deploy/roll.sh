@@ -6,8 +6,9 @@
 #
 # Name each machine by the host in its node's address. If ssh knows it by another name, write NODE=HOST, as in n4=d.example.com.
 # A dead machine is skipped. The roll ends with an error as soon as a step has taken longer than PATIENCE seconds.
+# Between two machines it waits WARM_UP seconds, since a node is ready before its caches are warm.
 set -eu
-: "${PATIENCE:=1800}" "${HTTP_PORT:=7402}" "${INSTALL_PATH:=/usr/local/bin/larch}"
+: "${PATIENCE:=1800}" "${WARM_UP:=60}" "${HTTP_PORT:=7402}" "${INSTALL_PATH:=/usr/local/bin/larch}"
 
 fail() { echo "roll.sh: $*" >&2; exit 1; }
 remote() { ssh -o ConnectTimeout=5 "root@$host" "$@"; }
@@ -56,7 +57,7 @@ if [ "${1:-}" = --install ]; then
 	shift 2
 fi
 [ $# -gt 0 ] || fail "name the machines"
-skipped=
+skipped= returned=
 for machine in "$@"; do
 	node=${machine%%=*} host=${machine#*=}
 	advertised=$host
@@ -66,11 +67,17 @@ for machine in "$@"; do
 		skipped="$skipped $host"
 		continue
 	fi
+	# This is a time, and not a wait for the last node to lead, because a node far from every home rightly leads nothing.
+	if [ -n "$returned" ]; then
+		echo "Giving $returned $WARM_UP s to warm up."
+		sleep "$WARM_UP"
+	fi
 	# Beside a dead machine, this waits until the replicas that the two shared have been rebuilt elsewhere.
 	larch node can-stop "$node" --wait "${PATIENCE}s"
 	$step
 	await ready probe /readyz
 	echo "$host is back."
+	returned=$host
 done
 [ -z "$skipped" ] || echo "Down, and so not $stepped:$skipped"
 [ $step = reboot_machine ] || echo "Once you will not go back, run larch upgrade finalize."

@@ -16,7 +16,7 @@ $shop --reuse --rate 18000 --warmup 8s --duration 50s --fault-for 10s --cold --f
 ```
 
 A fill and an audit take two minutes. So we ran many such trials after one fill, with [a patch](patches/many-faults-after-one-fill.patch) that gives each event its own length and rate, and ends a trial 9 s after the event's work.
-It also begins each reboot as soon as the last node is ready, as `deploy/roll.sh` does. Trials were thus mostly shorter than the goal's minute. A rebooted machine was away for 2 s, and lost its page cache.
+It also begins each reboot as soon as the last node is ready, as `deploy/roll.sh` then did. Trials were thus mostly shorter than the goal's minute. A rebooted machine was away for 2 s, and lost its page cache.
 
 ## A roll
 

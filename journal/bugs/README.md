@@ -66,7 +66,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
 - [After a brief clone, two nodes refuse each other for half a minute](brief-clone-divides-two-nodes.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
-- [An overloaded node did ever less, and a busy stop refused](busy-stop-refuses.md)
+- [A roll that does not wait for cold nodes gives up commands](busy-stop-refuses.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](majority-behind-a-cut.md)
 - [`recover` revived a revoked token](recover-revives-revoked-token.md)
 - [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)

@@ -25,5 +25,6 @@ The later ones come while the node before has only just returned, and we did not
 **Still open: a node is ready while it is cold.** [At full size](../faults-at-full-size.md), one planned reboot refused nothing in seven runs, four of them at 83% of the held rate. But a roll that stopped each machine as soon as the last was ready
 gave up commands in all six runs, also at 60%. A node that has just booted takes a busy range only once it has read its files, and `/readyz` does not wait for that. So after the second stop one node led 16 to 23 ranges of about 25, and the third stop gave those to two cold nodes.
 With about 40 s after each was ready, nothing was refused in one run at 83%. The mend would be for `larch node can-stop` or the roll to wait until the last node leads its share. We found the cause too late to build and time that.
+So `deploy/roll.sh` now waits a minute between machines. That is a timer, because a node that is far from every home never leads, and no node says when it is warm. It rests on that one run.
 
 **Tests.** `TestANodeIsNotReadyForTheNextStopWhileItIsCold` is expected to fail. The earlier fixes have those in `goodput_test.go` and `reentry_test.go`. `TestAPlannedStopOfABusyNodeRefusesNothing` passes at three fifths of the nodes' limit. At four fifths it showed only the lack of capacity.
