@@ -7,11 +7,12 @@
 | Single holds at full size: 600,000 commands a second | 450,000, in two runs of three | **Missed** |
 | With a day's names: 80% of the shop's rate | On one node, about 84% by CPU. It missed 18,000, the lowest rate tried, where a node without them held 18,000 to 21,000. | **Not shown** |
 | No rule, in 500 ranges: 12,000 carts a second | 8,000 in two trials of three, and 10,000 in one | **Missed** |
+| Baskets of 40 lines: 3 × 1b15e70e | Both builds missed, side by side on one disk | **Not settled** |
 | Export, backup, restore and rebuild: none a tenth worse than 1b15e70e | −41%, +5%, +4% and −19% | Met |
 | Import, likewise | +7% for new rows, and +37% for new counts | **Missed** for new counts |
 | The TypeScript package within a fifth of its bare library | 1.06 to 1.14, but 1.27 and 1.29 for many reads at once | **Missed** for those reads |
 
-Each sitting had a 32-core AMD EPYC VM to itself, with 128 GiB and one disk of 83 GB. Nodes had four cores and `--memory 4GiB`. A bare round trip took 0.05 to 0.08 ms, and a bare sync 0.12 to 0.23.
+Each sitting had a 32-core AMD EPYC VM to itself, with 128 GiB and one disk of 83 GB. Nodes had four cores and `--memory 4GiB`. A bare round trip took 0.05 to 0.08 ms, and a bare sync 0.12 to 0.29.
 Four p99s are those of reads, reserves, commits and other writes, in ms. Bold trials did not hold. Profiles are of one node, in 3 s of the last trial's warm-up.
 
 ## Single holds
@@ -100,6 +101,19 @@ The manual had said 63 bytes on disk, and now says 69. Its figures for memory st
 At each rate the first trial, which follows its fill, was the worst. At 12,000 the nodes used 3.2 to 3.4 cores each, and missed by 1 or 2 ms in the later trials. Only reserves and commits missed there, which take two rounds of consensus.
 Five times the ranges and thirteen times the rows cost only 5 to 11% more CPU than [the small shop](other-traffic.md#carts-that-span-ranges-and-long-ones).
 The profile is flat: look-ups 23%, executing 15%, sockets 12%, saves 8%, the log 7% and merges 6%. Apart from system calls, no function has over 3.5%. We saw no small change that would help.
+
+## Long baskets: two clusters on one disk spoil each other
+
+To save time, 1b15e70e and 2cdbc8b4 ran side by side, with 15 and 17 cores, by `--keys 20000000 --lines 40 --warmup 5s --duration 10s`. That was a mistake. None of 22 million answers was wrong, and both audits finished.
+
+| Build | Carts/s | p99s | CPU µs a cart | Busy cores | The log's mean sync, ms | Unanswered |
+|---|--:|---|--:|---|--:|--:|
+| 1b15e70e | **1,000** | **11.1, 167, 114, 74** | 6,511 | 2.1, 2.1, 2.2 | 3.4 | 0 |
+| | **1,500** | **115; 6,423; 3,768; 5,308** | 6,981 | 2.3, 2.4, 2.3 | 15.8 | 16,934 |
+| New | **4,500** | **18.6; 7,963; 155; 8,094** | 2,027 | 1.6, 1.6, 1.5 | 6.3 | 2,404 |
+
+A sync usually takes 0.4 ms, and the nodes had cores to spare, so we take these misses to be the shared disk's. No run alone followed to confirm that. [Alone](other-traffic.md#carts-that-span-ranges-and-long-ones), an earlier build had held 4,500 at a p99 of 11 ms.
+Carts over three stores, and the plain shop beside 1b15e70e, were not run again.
 
 ## Bulk work
 
