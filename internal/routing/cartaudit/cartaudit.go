@@ -5,6 +5,9 @@
 // that both found it so. Traffic can thus never make one. It can keep one from being confirmed, for as long as it lasts,
 // so a busy cart's line that was seen neither to agree nor to change is reported apart, as unclear.
 //
+// A name that has no record at both reads may have had one between them, since a first change that is withdrawn leaves
+// none. Its line is therefore read once more, and counts only if it has taken no write since before the second read.
+//
 // Records and lines differ only after `larch recover` has lost writes, or if Larch has a bug.
 package cartaudit
 
@@ -232,7 +235,7 @@ func (p *page) compareSuspects() {
 	}, p.confirm)
 }
 
-// confirm reads the record, the line and the record again.
+// confirm reads the record, the line, the record again, and the line again.
 func (p *page) confirm() {
 	noteRecord := func(s *suspect, record carts.Glimpse) (cleared bool) {
 		s.record = record
@@ -250,9 +253,15 @@ func (p *page) confirm() {
 		s.record = record
 		return s.agrees() || s.lineChanged // a write says all that a line must hold, so any write mends it
 	}
+	wasWritten := func(s *suspect, line carts.Glimpse) (cleared bool) {
+		hasNoRecord := s.soldAt == 0 && s.record.Step == 0
+		return hasNoRecord && (line.Held != s.line.Held || line.WrittenAt != s.line.WrittenAt)
+	}
 	p.sift((*suspect).peekRecord, noteRecord, func() {
 		p.sift((*suspect).peekLine, noteLine, func() {
-			p.sift((*suspect).peekRecord, noteWork, p.conclude)
+			p.sift((*suspect).peekRecord, noteWork, func() {
+				p.sift((*suspect).peekLine, wasWritten, p.conclude)
+			})
 		})
 	})
 }

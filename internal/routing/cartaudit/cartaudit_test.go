@@ -41,6 +41,9 @@ func TestABusyRecordLeavesALineUnclearUnlessThatAgreesOrChanges(t *testing.T) {
 		"moving":       {oneLine{line, reads{{Step: 1}, {Step: 2}, {Step: 3}}, reads{{Held: 3}}}, 0, 1},
 		"line missing": {oneLine{item, reads{{Held: 3, Unsettled: true}}, reads{{}}}, 0, 1},
 		"granted":      {oneLine{line, reads{{Unsettled: true}, {Unsettled: true}, {Held: 3}}, reads{{Held: 3}}}, 0, 0},
+		"withdrawn":    {oneLine{line, reads{{}}, reads{{Held: 3, WrittenAt: 1}, {}}}, 0, 0},
+		"tried again":  {oneLine{line, reads{{}}, reads{{Held: 3, WrittenAt: 1}, {Held: 3, WrittenAt: 2}}}, 0, 0},
+		"no record":    {oneLine{line, reads{{}}, reads{{Held: 3, WrittenAt: 1}}}, 1, 0},
 		"line written": {oneLine{line, reads{{Unsettled: true}}, reads{{Held: 4}}}, 0, 0},
 	} {
 		var found *Findings

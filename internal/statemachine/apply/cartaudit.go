@@ -174,5 +174,8 @@ func (m *Machine) peekLine(key, cart string, soldAt command.LogicalTime) (comman
 	shelf := carts.Shelf{Line: line, Floor: m.meta.Floor, Sales: memo.sales, ListsSince: m.listsSalesSince(key)}
 	g := carts.Glimpse{Held: line.Held, SoldAt: memo.sales.Latest(), Unsold: !shelf.MayHaveSold(soldAt)}
 	g.Step = m.meta.Logical
+	if line.Held != 0 {
+		g.WrittenAt = line.Time
+	}
 	return g.Result(), err
 }

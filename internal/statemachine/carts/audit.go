@@ -87,6 +87,8 @@ type Glimpse struct {
 	// SoldAt is the time of the cart's last sale that a line's key remembers. Of a record, it is the time after which
 	// that may have lost sales, or zero.
 	SoldAt command.LogicalTime
+	// WrittenAt is the Time of a line that holds anything. An earlier release leaves it zero.
+	WrittenAt command.LogicalTime
 	// These are of a record. While it is settled and stays at one step, none of its lines may change.
 	// Of a line, Step is the logical time at which it was read.
 	Step      command.LogicalTime
@@ -100,6 +102,9 @@ func (g Glimpse) Result() command.Result {
 	if g.Knowledge != NoLossKnown {
 		res.Value = string([]byte{byte(g.Knowledge)})
 	}
+	if g.WrittenAt != 0 {
+		res.Items = []command.Item{{M: int64(g.WrittenAt)}}
+	}
 	return res
 }
 
@@ -111,6 +116,9 @@ func GlimpseOf(res *command.Result) Glimpse {
 	}
 	if res.Value != "" {
 		g.Knowledge = Knowledge(res.Value[0])
+	}
+	if len(res.Items) > 0 {
+		g.WrittenAt = command.LogicalTime(res.Items[0].M)
 	}
 	return g
 }
