@@ -51,3 +51,6 @@ The one wait stays, since a node that hears nobody cannot tell moved keepers fro
 
 A run that did not settle used to skip the check of its history, which could have hidden a loss. It is now checked, with the requests that were under way as of unknown outcome.
 The test is `TestTheHistoryOfARunThatDoesNotSettleIsJudged`.
+
+**Seed 94010040 of `2cdbc8b4`** is the simulator's mistake. No attempt to finalize had taken effect, but a node that had set its folder aside raised its new one to the founders' format.
+The simulator took that for the beginning of finalizing, which must end without the operator, and so never asked again. It now counts only a rise to the new format. With that change alone, the seed finalizes in half a second.

@@ -94,7 +94,7 @@ func (r *run) finishUpgrade() {
 	for _, m := range r.Machines {
 		r.install(m, r.Config.NewBuild)
 	}
-	hasUpgradedFolder := func(m *cluster.Machine) bool { return m.Events[observe.FolderUpgraded] > 0 }
+	hasUpgradedFolder := func(m *cluster.Machine) bool { return m.Events[cluster.NewFormatTaken] > 0 }
 	r.Settle(r.Now()+recoveryLimit, func() error {
 		// What has begun must end without the operator, unless larch recover has lost the beginning.
 		if hasBegun := slices.ContainsFunc(r.Machines, hasUpgradedFolder); !hasBegun || r.recovered {

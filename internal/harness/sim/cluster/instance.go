@@ -258,6 +258,9 @@ func (l *instance) Event(e observe.Event, id keyspace.RangeID) {
 	if e == observe.CompactionSynced {
 		l.notePressure()
 	}
+	if e == observe.FolderUpgraded && l.node.FolderFormat() == l.cluster.Config.NewBuild.Newest() {
+		l.machine.Events[NewFormatTaken]++
+	}
 	if !l.machine.staged() { // copies that run apart have a history of their own
 		l.cluster.audit.event(l.machine, e, id)
 	}
@@ -272,6 +275,9 @@ func (l *instance) Event(e observe.Event, id keyspace.RangeID) {
 const (
 	JournalOverBudget observe.Event = "journal-over-budget"
 	FilesOverLimit    observe.Event = "files-over-limit" // so some must be closed and opened again
+	// NewFormatTaken is a folder's upgrade to the NewBuild's format. A new folder may also rise to the founders' format,
+	// which does not show that finalizing has begun.
+	NewFormatTaken observe.Event = "new-format-taken"
 )
 
 func (l *instance) notePressure() {
