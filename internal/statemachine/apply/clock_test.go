@@ -65,3 +65,15 @@ func TestARangeThatRemembersOnlyLoadsStaysIdle(t *testing.T) {
 	n.expect(n.request("a", q.Commands[0]), "1")
 	n.expect(n.request("a", add("second sale", -1)), "3")
 }
+
+// A merge has the slower of two ranges skip ahead by the difference of these readings.
+func TestAMachineThatHasAppliedNothingYetReadsItsStoredClock(t *testing.T) {
+	n := stocked(t, "k")
+	n.pass(time.Hour)
+	n.expect(n.request("k", add("delivery", 1)), "101")
+	old := n.owner("k")
+	reopened := newMachine(n.env, *old.Meta(), old.trees)
+	if got, want := reopened.Shared().ClockAt(n.env.Runtime.Now()), old.Meta().Clock; got != want || want == 0 {
+		t.Errorf("its clock reads %v, and was stored as %v", got, want)
+	}
+}

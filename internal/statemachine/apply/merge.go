@@ -56,8 +56,9 @@ func (s *Shared) CanAbsorb(right *Shared, boundary string) bool {
 }
 
 // ClockAt returns what the clock of a range that is led here would read in an entry made at a local time.
+// It is never less than Clock, which is all that a machine knows before its first Backdate.
 func (s *Shared) ClockAt(now time.Duration) time.Duration {
-	return now - time.Duration(s.origin.Load())
+	return max(s.Clock(), now-time.Duration(s.origin.Load()))
 }
 
 // StretchedPeg is that of the range's dedup.Table.
