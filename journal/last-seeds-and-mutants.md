@@ -1,7 +1,7 @@
 # The last seeds, mutants and full-size failures of format 11
 
 The goal was 30,000 new seeds, which we missed, every mutant, and the three failures at full size. All ran on one 32-core machine, beside other work.
-The product did not change after `2cdbc8b4`. Two seeds failed, and four mutants had come to survive.
+The seeds found two bugs, both of which are fixed, and four mutants had come to survive. The mutants and the failures at full size ran before those two fixes.
 
 ## Seeds
 
@@ -11,9 +11,13 @@ They began at 94000000, with `-tags invariants`, and took 1.7 to 1.9 core-second
 |---|--:|--:|
 | `9d16ade5` | 2,060 | 0 |
 | `f602204b` | 2,140 | 0 |
-| `2cdbc8b4` | 5,540 | 2 |
+| `2cdbc8b4` | 6,440 | 3 |
 
-Seeds 94008447 and 94009238 have yet to be traced.
+- In 94008447, [an audit reported a difference that was none](bugs/audit-misses-withdrawn-record.md).
+- In 94009238, [a merge had a range's clock skip 146 years](bugs/clock-skips-146-years.md), and a node stopped.
+- 94010040 was [the simulator's mistake](bugs/two-seeds-do-not-settle.md).
+
+At two bugs in some 10,000 seeds, those that we did not run may well have found another.
 
 31 others were first ended by the watchdog, which gives a seed two minutes of real time. They were running at the lowest priority, under a load average of 90 to 370.
 A seed replays exactly, and each passed when it was run alone at the usual priority. We had not expected so low a priority to get no processor at all.
@@ -35,7 +39,7 @@ In three of the four that survived, a second defence had come to hide the loss o
 **Tried and failed.** For the missed splits, we wrote a test in which no replica recovers and none has a leader. It took 460 ms without the mutant, 550 with it, and 790 with both requests removed,
 since such elections are quick. The cost shows only where each child must first recover. The test was dropped.
 
-`expiries-not-looked-ahead` survives when temporary files are on tmpfs, since its test is skipped there. It has yet to be run on a disk.
+`expiries-not-looked-ahead` survives when temporary files are on tmpfs, since its test is skipped there. On a disk it is caught.
 
 Eight mutants had a new catcher. Three of those were found only by random histories beyond the twelve that `make test` runs: `fast-follower-takes-any-term`, `fast-leader-counts-itself-unsynced` and `full-table-loses-row`.
 
