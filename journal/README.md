@@ -205,6 +205,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Close every folder to the old build before anything new is written](rolling-upgrades.md) | We took a folder's label for proof that finalizing had begun. Two kinds of folder would have finalized a cluster unasked. |
 | [Try each upgrade with the real releases, against an exact ledger](upgrade-trials.md) | Our tests recovered the folders of formats 9 and 10, where they claimed to open them. |
 | [The last check of format 11 found no loss, and two promises of time broken on starved cores](promises-with-format-11.md) | We blamed our own splits for failed waits. A range also stays away from a busy home. |
+| [The last seeds found two bugs, and four mutants had come to survive](last-seeds-and-mutants.md) | We left the seeds to the end, and ran a third of those that we had meant to. |
 | [A build reads every format, and talks only with its neighbours](reading-every-format.md) | We first refused every node of a distant build that asked a seed, so one wrongly upgraded node might have stopped the others. |
 | [The number of replicas changes while the cluster serves](changing-replicas.md) | We expected the fewest copies, and no more copysets than before. |
 | [Two old copies and a crash, among five, wait for the operator](two-copies-and-a-crash.md) | We thought that catching up in 60 s could be promised there. |

@@ -695,3 +695,4 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | The recorder's cart trials | A second splitting caller had been added, and `larch status --wait` then found no moment without a cut to undo. Its key went to the first caller. | The callers, their timing and the limits are those from before that addition. The exported keys are no longer merged by hand. |
 | The recorder's trials in regions | They go on after a failed wait, so that their record is judged. | As strict: they still fail. |
 | The recorder's new check `lost-region-not-named` | After it had failed, and before it landed, it came to allow 10 s, and any problem if the region is only cut off. | **Looser** than its first draft. The manual promises no more. |
+| The simulator's `finishUpgrade` | Only a folder's rise to the new format counts as the beginning of finalizing. A new folder's rise to the founders' format did too. | As strict wherever finalizing has begun. |

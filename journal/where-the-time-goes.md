@@ -135,13 +135,25 @@ In the last 15 minutes the machine was quiet, and nothing was refused or sent tw
 **Why the last were last.** Of the 3,635 entries that took over 20 ms, 2,303 had waited longest for replication, 462 for their queue, and 870 for applying. Three quarters of them fell in two spells, of one second and of five.
 Only nine syncs took over 20 ms. No leadership moved.
 
+## The fourth run: 2cdbc8b4, at 32,000 carts a second
+
+**It did not hold.** The p99 was 18 ms for reads and 27 for writes. None of 1,177 million answers was wrong. We chose a higher rate over a repeat, so this build has had no long run at 30,000.
+
+In the last 15 minutes the machine was quiet, and its host took 0.2%. A cart cost a replica 98 µs, and the nodes used 3.15 cores each. The usual second's p99 of writes was 13.4 ms, but 220 seconds of the 900 were above 20.
+0 attempts were refused, and 0 commands given up. Ten times as many look-ups reached the disk as in the third run, about 65 a second on each node.
+
+**The warm-up shows how little slack that rate leaves.** Between its minutes 9 and 12 the host took 12 to 20% of the nodes' cores in four half-minutes. For the worst 30 s the cluster made 22,000 to 28,000 carts a second, the p99 of writes rose to 6 s, and
+callers, who make three attempts, gave up 3.9 million commands in all. It was normal again half a minute later.
+
+A first start was stopped after a minute, since tests were still running on the generator's cores, and 295,000 commands had been given up. Its audit found nothing wrong, and the run went on from that store.
+
 ## What stands in the way
 
 A cart now costs 1.6 times the limit. No one thing makes up the rest.
 
 | | The measurement that shows it |
 |---|---|
-| The p99 reaches 20 ms while a fifth of the cores are idle | On 20 million rows, trials [miss at 3.2 to 3.4 busy cores](other-traffic.md) of four. At 95 µs that is about 34,000 carts a second. |
+| The p99 reaches 20 ms while a fifth of the cores are idle | On 20 million rows, trials [miss at 3.2 to 3.4 busy cores](other-traffic.md) of four. At full size, 2.85 held and 3.15 missed. |
 | Look-ups read pages from files | 18% miss the buffer pool, since 900 million rows do not fit 4 GiB. |
 | Executing has no hot spot | No function has over 4% of it, and [profile-guided optimisation](other-traffic.md#profile-guided-optimisation-showed-no-gain) showed no gain. |
 | Every replica does nearly all of a write's work | The node that led 7 ranges was as busy as those that led 9. That is by design, since trusting the leader lost data. |

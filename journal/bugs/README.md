@@ -639,6 +639,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [An export went on asking a node that could reach no range](export-asks-one-seed.md)
 - [A follower that could not keep up with an import filled its disk with log](slow-follower-fills-disk.md)
 - [A merge had a range's clock skip 146 years](clock-skips-146-years.md)
+- [An audit reported a line whose cart was withdrawn while it looked](audit-misses-withdrawn-record.md)
 - [A client passed over a new leader that had once handed its ranges on](new-leader-is-passed-over.md)
 - [With one replica, a crash just after a move needs `larch recover`](crash-after-move-needs-recover.md)
 - [With one replica, a node waits after a planned stop until another hears it](offer-waits-for-a-witness.md)
