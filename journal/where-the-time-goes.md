@@ -140,7 +140,7 @@ Only nine syncs took over 20 ms. No leadership moved.
 **It did not hold.** The p99 was 18 ms for reads and 27 for writes. None of 1,177 million answers was wrong. We chose a higher rate over a repeat, so this build has had no long run at 30,000.
 
 In the last 15 minutes the machine was quiet, and its host took 0.2%. A cart cost a replica 98 µs, and the nodes used 3.15 cores each. The usual second's p99 of writes was 13.4 ms, but 220 seconds of the 900 were above 20.
-0 attempts were refused, and 0 commands given up. Ten times as many look-ups reached the disk as in the third run, about 65 a second on each node.
+Nothing was refused or sent twice. Ten times as many look-ups reached the disk as in the third run, about 65 a second on each node.
 
 **The warm-up shows how little slack that rate leaves.** Between its minutes 9 and 12 the host took 12 to 20% of the nodes' cores in four half-minutes. For the worst 30 s the cluster made 22,000 to 28,000 carts a second, the p99 of writes rose to 6 s, and
 callers, who make three attempts, gave up 3.9 million commands in all. It was normal again half a minute later.
