@@ -257,20 +257,6 @@ func (p *Reply) ReasonOf(i int) string {
 	return p.Reason
 }
 
-// RewordForFormat10 turns an answer that a Go client of that format cannot decode into the nearest refusal.
-// Such a client sends one command in a request.
-func (p *Reply) RewordForFormat10() {
-	if p.Status != Done || len(p.Results) == 0 {
-		return
-	}
-	switch code := p.Results[0].Code; code {
-	case Lost:
-		p.Status, p.Reason = Invalid, code.Advice()
-	case Undecided:
-		p.Status, p.Cause, p.Reason = Overloaded, Memory, code.Advice()
-	}
-}
-
 // Call is a request on its way to an answer. Whoever it is submitted to owns it
 // until Finish; Results may arrive with spare capacity, to be filled in place.
 type Call struct {

@@ -34,8 +34,11 @@ const (
 	// V11 changes how carts are applied and stored, and what a range records for recoveries and restores.
 	V11
 
+	// V12 mends rules of format 11 that gave wrong answers or unbounded changes. CHANGELOG.md says which fixes wait for it.
+	V12
+
 	// Latest is the version of the release that this source is, or will be.
-	Latest = V11
+	Latest = V12
 )
 
 const firstNumber = 9

@@ -29,8 +29,6 @@ type ServerConfig struct {
 	Locate func(*command.Request) *keyspace.Descriptor
 	// Confine, if set, returns as much of the range in a key's redirect as the client may see, or nil.
 	Confine func(key string, d *keyspace.Descriptor) *keyspace.Descriptor
-	// OfFormat10 says that the client knows none of the codes that format 11 adds.
-	OfFormat10 bool
 	// Permit, if set, lets a request in with command.Done, and keeps it out with any other status.
 	Permit func(*command.Request) (status command.Status, reason string)
 	// Unsure is the Cause of a refusal as Unavailable by Permit.
@@ -232,9 +230,6 @@ func (s *Server) answer(calls []*command.Call, l *large, from *pinned) {
 		}
 		if c.Range != nil && s.cfg.Confine != nil {
 			c.Range = s.cfg.Confine(c.Key, c.Range)
-		}
-		if s.cfg.OfFormat10 {
-			c.RewordForFormat10()
 		}
 	}
 	if s.cfg.Answered != nil {

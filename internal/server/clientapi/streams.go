@@ -74,7 +74,7 @@ func (st *session) Greet() bool {
 		Runtime: a.Runtime, Time: a.Time, Rounds: a.Rounds, Host: st, Locate: a.Router.Locate, Permit: st.check,
 		Unsure: command.Unreachable, // so that the client goes through another node, as it would if its stream had been refused
 		Pool:   &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / rpc.QuotaDivisor, Wake: c,
-		Confine: redirectsWithin(visible), OfFormat10: welcome.Format == formats.V10, Answered: st.noteSlow,
+		Confine: redirectsWithin(visible), Answered: st.noteSlow,
 	})
 	return true
 }

@@ -337,14 +337,14 @@ func TestAStreamAgreesOnAFormatOnlyWithAnAdjacentBuild(t *testing.T) {
 	}
 }
 
-func TestAClientOfFormat10IsServedAndOneOfFormat9IsToldToRebuild(t *testing.T) {
+func TestAClientOfTheLastReleaseIsServedAndAnOlderOneIsToldToRebuild(t *testing.T) {
 	address := setup{node: newNode(t, nil)}.listen(t)
-	last := openStreamAs(t, stream.Magic, address, stream.Hello{Build: formats.Build(formats.V10)}).welcome
-	if last.Status != command.Done || last.Format != formats.V10 {
-		t.Errorf("a client of format 10 is answered %+v", last)
+	last := openStreamAs(t, stream.Magic, address, stream.Hello{Build: formats.Build(formats.Latest - 1)}).welcome
+	if last.Status != command.Done || last.Format != formats.Latest-1 {
+		t.Errorf("a client of the last release is answered %+v", last)
 	}
-	older := openStreamAs(t, stream.Magic, address, stream.Hello{Build: formats.Build(formats.V9)}).welcome
+	older := openStreamAs(t, stream.Magic, address, stream.Hello{Build: formats.Build(formats.Latest - 2)}).welcome
 	if older.Status != command.Forbidden || !strings.Contains(older.Reason, "rebuild the program") {
-		t.Errorf("a client of format 9 is answered %+v", older)
+		t.Errorf("an older client is answered %+v", older)
 	}
 }
