@@ -96,7 +96,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	} else if errors.Is(err, context.Canceled) && len(rounds) > 0 {
 		return fmt.Errorf("%w. The recovery is not finished until larch recover succeeds", err)
 	} else if errors.As(err, new(*recovery.LeftOutError)) {
-		return errors.Join(c.conclude(ctx, run.Outcome, rounds), err) // carts can be mended only for so long
+		return errors.Join(c.conclude(ctx, run.Outcome, rounds), err) // the lost carts are listed all the same
 	} else if err != nil {
 		return err
 	}
@@ -117,8 +117,10 @@ func revoked(rec command.Record) (value string, isToken bool) {
 	return auth.Revoked(rec.Value), isValid && strings.HasPrefix(rec.Name, auth.RecordPrefix)
 }
 
-// mendAfter compares the records of carts with their lines, if any recovery may have lost writes. That need not be
-// this run's, since an earlier one may have been interrupted before it came here. Sound carts are left alone.
+// mendAfter awaits the mend of the carts and says what it has done, if any recovery may have lost writes. That need not be
+// this run's, since an earlier one may have been interrupted before it came here.
+//
+// A node of an earlier release does not mend by itself. Beside one, this command does the work and records its end.
 func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error {
 	if c.Excuse || outcome.Lineage == 0 {
 		return nil
@@ -126,16 +128,36 @@ func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error
 	cluster := c.admin()
 	defer cluster.Close()
 	cluster.Pin(outcome.Cluster)
-	mendErr := cartmend.Run(ctx, cluster, c.commentary())
-	status, statusErr := cluster.Status(ctx)
-	if statusErr == nil {
-		warnOfUnlistedCarts(c.commentary(), status.Nodes)
+	status, err := cluster.Status(ctx)
+	if err != nil {
+		return err
 	}
-	err := errors.Join(mendErr, statusErr, c.listImportsAtRisk(ctx, outcome))
-	if err != nil || status.Format < formats.V11.Number() { // which records no unfinished recovery
+	mendsByItself := !slices.ContainsFunc(status.Nodes, func(n adminclient.NodeStatus) bool {
+		return n.Live && n.Format < formats.V12.Number()
+	})
+	var report adminclient.MendReport
+	if mendsByItself {
+		if report, err = awaitMend(ctx, cluster); err != nil {
+			return err
+		}
+	}
+	mendErr := cartmend.RunAfter(ctx, cluster, report, c.commentary())
+	warnOfUnlistedCarts(c.commentary(), status.Nodes)
+	err = errors.Join(mendErr, c.listImportsAtRisk(ctx, outcome))
+	if err != nil || mendsByItself || status.Format < formats.V11.Number() { // which records no unfinished recovery
 		return err
 	}
 	return cluster.FinishRecovery(ctx, outcome.Lineage)
+}
+
+// awaitMend says what the command is waiting for, if that takes long.
+func awaitMend(ctx context.Context, cluster *adminclient.Client) (adminclient.MendReport, error) {
+	const quietWait = 5 * time.Second
+	notice := time.AfterFunc(quietWait, func() {
+		fmt.Fprintln(os.Stderr, "Waiting for the cluster to mend its carts. It goes on with that if this command is ended.")
+	})
+	defer notice.Stop()
+	return cluster.AwaitMend(ctx)
 }
 
 // warnOfUnlistedCarts names the nodes whose builds cannot say which sales a cart's record has lost. The audit takes

@@ -213,6 +213,8 @@ const (
 	Unsettled
 	// Unreachable means that the reply is a link's own, or that of a node which takes no calls at all from this caller just now.
 	Unreachable
+	// Mending means that the command must wait until the cluster has mended its carts; see Op.AwaitsMend.
+	Mending
 )
 
 var causeTexts = [...]string{
@@ -221,6 +223,7 @@ var causeTexts = [...]string{
 	Storage:     "the node's store is behind with compacting",
 	Unsettled:   "the range of one of the cart's lines is not answering",
 	Unreachable: "the node cannot be reached",
+	Mending:     "the cluster is still mending its carts after larch recover, so some keys may lack sales; see larch status",
 }
 
 // String explains c to a person.

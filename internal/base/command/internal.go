@@ -48,3 +48,15 @@ const SaleIsLate = 1
 // LinesAreSilent, as the N of a CartTend, says that its sender has led the record's range for as long as an adjustment
 // waits, and still lacks the reply of some line.
 const LinesAreSilent = 1
+
+// AwaitsMend reports whether the op would be wrong while keys may lack sales that a recovery has lost.
+//
+// The mend would make such a sale on top of a stock-take, which allows for it already. An export or a backup would have
+// half of it. Further part sales would push the gap that it has left out of a key's list of the cart's sales.
+func (o Op) AwaitsMend() bool {
+	switch o {
+	case StockSet, StockLoad, StockDel, CartSell, CartsUnderWay, ArchiveSweep:
+		return true
+	}
+	return false
+}

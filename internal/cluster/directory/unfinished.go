@@ -7,10 +7,10 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 )
 
-// This file records that a recovery is unfinished. The ranges serve as soon as its plan is carried out, but it is the
-// operator's command that then mends the carts. If that is interrupted, only this record says so.
+// This file records that a recovery is unfinished. The ranges serve as soon as its plan is carried out, but its carts have
+// then yet to be mended. Whoever leads the directory does that while the record stands; see cartaudit.Mender.
 
-const unfinishedName = "unfinished-recovery"
+const unfinishedName, mendReportName = "unfinished-recovery", "mend-report"
 
 // WithUnfinishedRecovery returns the records of a directory that goes on from c, and whose ranges may have lost writes.
 // It changes nothing before formats.V11, which adds that record.
@@ -18,7 +18,10 @@ func (c *Cache) WithUnfinishedRecovery(records []command.Record) []command.Recor
 	if c.Formats().Active < formats.V11 {
 		return records
 	}
-	records = slices.DeleteFunc(records, func(rec command.Record) bool { return rec.Name == unfinishedName })
+	records = slices.DeleteFunc(records, func(rec command.Record) bool {
+		isOfFinishedMend := rec.Name == mendReportName && !c.RecoveryIsUnfinished()
+		return rec.Name == unfinishedName || isOfFinishedMend
+	})
 	return append(records, command.Record{Name: unfinishedName, Epoch: c.Record(unfinishedName).Epoch + 1, Value: "yes"})
 }
 
@@ -28,4 +31,12 @@ func (c *Cache) RecoveryIsUnfinished() bool { return c.Record(unfinishedName).Va
 // FinishRecovery records that the carts have been mended in this lineage.
 func (d *Directory) FinishRecovery(done func(error)) {
 	d.Update(unfinishedName, func(string) (string, error) { return "", nil }, done)
+}
+
+// MendReport returns what the last mend has found, as a cartaudit.Report encodes it.
+func (c *Cache) MendReport() string { return c.Record(mendReportName).Value }
+
+// UpdateMendReport replaces the MendReport by what change makes of it.
+func (d *Directory) UpdateMendReport(change func(report string) string, done func(error)) {
+	d.Update(mendReportName, func(report string) (string, error) { return change(report), nil }, done)
 }

@@ -233,7 +233,7 @@ func (p *Plan) foundingsOn(node keyspace.NodeID, content []command.Record) (mine
 		if _, member := f.Range.On(node); !member {
 			continue
 		}
-		founding := dormant.Founding{Range: f.Range, From: f.From, Format: active}
+		founding := dormant.Founding{Range: f.Range, From: f.From, Committed: f.Committed, Format: active}
 		if f.Range.IsDirectory() {
 			founding.Records = content
 		} else if f.Loss != NoLoss {

@@ -48,6 +48,9 @@ type Founded struct {
 	From  keyspace.RangeID // zero if no replica gives it any, and its own id if a restore does
 	Index uint64           // the end of that replica's log
 	Loss  Loss
+	// Committed is the index up to which some member knows that log to be committed. It is zero unless the range may
+	// lack LaterWrites, and every member runs a build that distrusts the rest: all must make the same first state.
+	Committed uint64
 }
 
 // Loss says what a founded range may lack. The numbers are part of the disk and wire formats.
@@ -80,7 +83,7 @@ func (c *census) draft(cluster uint64, lineage keyspace.Lineage, o Options) *Pla
 	var first keyspace.RangeID
 	p.Records, first = c.directory.Refound(c.nodesAfter(p, o), len(p.Founded), uint64(lineage))
 	p.Records = c.withNextTicks(p.Records, ticks.Reading{})
-	if !o.NewCluster && slices.ContainsFunc(p.Founded[1:], func(f Founded) bool { return f.Loss != NoLoss }) {
+	if slices.ContainsFunc(p.Founded[1:], func(f Founded) bool { return f.Loss != NoLoss }) {
 		p.Records = c.directory.WithUnfinishedRecovery(p.Records)
 	}
 	if o.NewCluster {
@@ -182,9 +185,10 @@ func (c *census) found(t tile, lineage keyspace.Lineage, n int) Founded {
 	}
 	v := c.ranges[t.Range.ID]
 	var members []*Report
+	var committed []uint64
 	for _, h := range v.holdings {
 		if h.End == t.Holding.End && h.Range.Epoch == t.Range.Epoch {
-			members = append(members, h.on)
+			members, committed = append(members, h.on), append(committed, h.Committed)
 		}
 	}
 	f := Founded{
@@ -193,6 +197,8 @@ func (c *census) found(t tile, lineage keyspace.Lineage, n int) Founded {
 	f.Range.Automatic = t.Range.Automatic && t.Start == t.Range.Start
 	if c.hasEveryWrite(v) && v.desc.Covers(t.Span) {
 		f.Loss = NoLoss
+	} else if len(committed) > 0 && slices.Min(committed) != 0 {
+		f.Committed = slices.Max(committed)
 	}
 	return f
 }
@@ -321,16 +327,25 @@ func (p *Plan) Append(b []byte) []byte {
 	b = wire.List(b, p.Founded, func(f Founded, b []byte) []byte {
 		return wire.Uint(wire.Uint(wire.Uint(f.Range.Append(b), f.From), f.Index), f.Loss)
 	})
-	return wire.List(wire.List(b, p.Excuses, appendExcuse), p.Records, command.Record.Append)
+	b = wire.List(wire.List(b, p.Excuses, appendExcuse), p.Records, command.Record.Append)
+	for _, f := range p.Founded { // a node of format 11 reads no further
+		b = wire.Uint(b, f.Committed)
+	}
+	return b
 }
 
 // ReadPlan decodes a Plan.
 func ReadPlan(in *wire.Reader) *Plan {
 	p := &Plan{Head: readHead(in), Kept: wire.ReadList(in, keyspace.ReadDescriptor)}
 	p.Founded = wire.ReadList(in, func(in *wire.Reader) Founded {
-		return Founded{keyspace.ReadDescriptor(in), keyspace.RangeID(in.Uint()), in.Uint(), Loss(in.Uint())}
+		return Founded{
+			Range: keyspace.ReadDescriptor(in), From: keyspace.RangeID(in.Uint()), Index: in.Uint(), Loss: Loss(in.Uint()),
+		}
 	})
 	p.Excuses, p.Records = wire.ReadList(in, readExcuse), wire.ReadList(in, command.ReadRecord)
+	for i := 0; i < len(p.Founded) && in.More(); i++ {
+		p.Founded[i].Committed = in.Uint()
+	}
 	if len(p.Founded) == 0 || !p.Founded[0].Range.IsDirectory() {
 		in.Fail()
 	}

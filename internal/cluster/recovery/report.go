@@ -74,9 +74,13 @@ func (r *Report) Append(b []byte) []byte {
 		return wire.Int(wire.Uint(b, h.Node), h.Ago)
 	})
 	b = wire.List(wire.List(b, r.Records, command.Record.Append), r.Holdings, Holding.append)
-	return wire.List(wire.Bool(b, r.Occupied), r.Excuses, func(e datadir.Excuse, b []byte) []byte {
+	b = wire.List(wire.Bool(b, r.Occupied), r.Excuses, func(e datadir.Excuse, b []byte) []byte {
 		return wire.Uint(wire.Uint(appendExcuse(e.Excuse, b), e.GivenIn), e.GivenTo)
 	})
+	for _, h := range r.Holdings { // a command of format 11 reads no further
+		b = wire.Uint(b, h.Committed)
+	}
+	return b
 }
 
 // DecodeReport undoes Append.
@@ -99,6 +103,9 @@ func DecodeReport(b []byte) (*Report, error) {
 			Excuse: readExcuse(in), GivenIn: keyspace.Incarnation(in.Uint()), GivenTo: keyspace.ReplicaID(in.Uint()),
 		}
 	})
+	for i := 0; i < len(r.Holdings) && in.More(); i++ {
+		r.Holdings[i].Committed = in.Uint()
+	}
 	return r, in.Err()
 }
 

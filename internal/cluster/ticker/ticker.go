@@ -35,7 +35,7 @@ type Config struct {
 	Runtime sched.Runtime
 	Ticks   *ticks.Heard           // the node's, which has at least the founding reading
 	Router  command.Submitter      // finds the directory's leader
-	Leads   func() bool            // reports whether this node leads the directory
+	Leads   func() bool            // reports whether this node is to advance the count, as the directory's leader
 	Format  func() formats.Version // the cluster's active one
 }
 

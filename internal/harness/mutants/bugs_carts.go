@@ -114,7 +114,7 @@ var _ = register([]bug{
 		{cartCommands, "case r.LacksVersion:", "case false:"},
 	}},
 	{name: "cart-takes-own-sale-for-lost", unit: "statemachine/carts", edits: []edit{
-		{cartDoubt, " && sale.Recovery != d.Recovery", ""},
+		{cartDoubt, "sale.Recovery != d.Recovery && ", ""},
 	}},
 	{name: "cart-line-hides-lost-shrink", unit: "statemachine/carts", edits: []edit{
 		{cartDoubt, "return w.Checks &&", "return false &&"},

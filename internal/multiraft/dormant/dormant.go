@@ -31,6 +31,8 @@ type Holding struct {
 	Latest  *keyspace.Descriptor // as it would be if the whole log were
 	Replica keyspace.ReplicaID
 	End     raftlog.EntryID // of the log
+	// Committed is the index up to which the log is known to be committed. An earlier release reports zero.
+	Committed uint64
 	// Recovery says whether the log can be trusted to have all that the replica ever acknowledged.
 	Recovery raftlog.Recovery
 	// Damaged says that part of the state cannot be read. Such a replica can neither vote nor give its keys to a new range.
@@ -142,7 +144,7 @@ func (r *Replicas) holding(meta *statedb.Meta, tail []*pb.Entry) Holding {
 	self, _ := d.On(r.node) // it has no replica id if it has applied its own removal
 	h := Holding{
 		Range: d, Latest: apply.Foresee(d, tail), Replica: self.Replica, End: meta.Applied,
-		Recovery: r.store.RecoveryOfNew(self),
+		Committed: meta.Applied.Index, Recovery: r.store.RecoveryOfNew(self),
 	}
 	if log := r.logOf(meta); log != nil {
 		h.End = log.Last()

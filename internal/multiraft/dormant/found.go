@@ -21,6 +21,8 @@ type Founding struct {
 	From keyspace.RangeID
 	// LostIn is as in statedb.Meta, or zero if the range has every write that was acknowledged.
 	LostIn uint64
+	// Committed is as in apply.Piece.
+	Committed uint64
 	// Format is the version of a range that begins empty.
 	Format formats.Version
 	// Records are the first content of the directory, if it is that.
@@ -39,7 +41,8 @@ func (r *Replicas) Found(foundings []Founding, keep func(*keyspace.Descriptor) b
 	pieces := map[keyspace.RangeID][]apply.Piece{}
 	for _, f := range foundings {
 		if founded[f.Range.ID] = present[f.Range.ID] == f.Range.Epoch; !founded[f.Range.ID] && f.From != 0 {
-			pieces[f.From] = append(pieces[f.From], apply.Piece{Descriptor: f.Range, LostIn: f.LostIn})
+			piece := apply.Piece{Descriptor: f.Range, LostIn: f.LostIn, Committed: f.Committed}
+			pieces[f.From] = append(pieces[f.From], piece)
 		}
 	}
 
@@ -98,7 +101,7 @@ func (r *Replicas) lastReplica(d *keyspace.Descriptor) keyspace.ReplicaID {
 func (r *Replicas) begin(f Founding) error {
 	meta := statedb.Meta{Range: f.Range, Applied: statedb.InitialApplied, Format: f.Format}
 	meta.NoteLoss(f.LostIn)
-	meta.AddGap()
+	meta.AddGap(0)
 	if err := r.store.State.Stage(meta).Install(); err != nil || len(f.Records) == 0 {
 		return err
 	}

@@ -157,7 +157,7 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 		b.refuse(c, command.Overloaded, command.Storage)
 	case !b.abreast && h.awaitsNews(v.group), c.Deadline != 0 && b.now > c.Deadline:
 		b.refuse(c, command.Unavailable, command.NoCause)
-	case b.refusesNewCommand(v.group, c), h.refusesCart(c):
+	case b.refusesNewCommand(v.group, c), h.refusesCart(c), h.refusesUntilMended(c):
 	case isChore(c) && b.holdsForTurn(c):
 	case b.quota.Take(admission.Arrival{Rank: c.Rank(), BacklogMillis: c.BacklogMillis, Routed: !c.Direct}):
 		c.AdmittedAt = b.now

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -97,6 +99,19 @@ func (h *Host) refusesCart(c *command.Call) bool {
 	}
 	return false
 }
+
+// refusesUntilMended refuses a call that must wait for the mend of a recovery.
+func (h *Host) refusesUntilMended(c *command.Call) bool {
+	if !h.isMending.Load() || !slices.ContainsFunc(c.Commands, func(q command.Command) bool { return q.Op.AwaitsMend() }) {
+		return false
+	}
+	c.Reason = command.Mending.String() // for the routers of earlier releases
+	h.admission.Refuse(c, command.Overloaded, command.Mending)
+	return true
+}
+
+// SetMending says whether the cluster has yet to mend its carts after a recovery. It must come before the first call.
+func (h *Host) SetMending(isMending bool) { h.isMending.Store(isMending) }
 
 // surveyCarts is a carts.SurveyFunc.
 func (a *applier) surveyCarts(scope carts.Scope, done func(carts.Survey)) {

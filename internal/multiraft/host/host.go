@@ -166,6 +166,8 @@ var ErrNoReplica = errors.New("this node has no such replica")
 // Host is a node's replicas. Its methods never block unless they say so, and
 // callbacks run once, in bounded time, on any worker, and must not block.
 type Host struct {
+	isMending atomic.Bool // see SetMending
+
 	cfg      Config
 	self     datadir.Identity
 	settings replica.Settings

@@ -44,7 +44,7 @@ var (
 	errManySectors = fmt.Errorf("%w: they have lately been made of too many others; try again in an id window",
 		ErrUnmergeable)
 	// ErrMending refuses a merge soon after larch recover.
-	ErrMending = fmt.Errorf("%w: one has lately been recovered, and its lost sales could no longer be found; "+
+	ErrMending = fmt.Errorf("%w: the cluster has lately been recovered, and lost sales could no longer be found; "+
 		"try again in a quarter of an hour", ErrUnmergeable)
 )
 
@@ -156,6 +156,8 @@ func (g *group) inspect(peg *ticks.Peg, behind time.Duration, done func(error)) 
 		switch {
 		case machine == nil || err != nil:
 			done(ErrNoReplica)
+		case g.host.isMending.Load():
+			done(ErrMending)
 		case machine.Meta().FloorHeldUntil != 0: // the merged range would have the higher of the two floors
 			g.do((*replica.Replica).TellTime) // only an entry ends that period
 			done(ErrMending)

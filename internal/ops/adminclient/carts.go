@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/ops/adminpb"
+	"github.com/larchkv/larch/internal/routing/cartaudit"
 )
 
 // cartPageTimeout allows for each of the few rounds of reads in one page to wait out an election.
@@ -22,7 +23,7 @@ type CartAudit struct {
 	Differences []CartDifference `json:"differences"`
 	// Unclear lines seemed to differ while their carts were busy. Traffic alone makes these, for a moment each.
 	Unclear []CartDifference `json:"-"`
-	// Lost has the carts that a recovery of the last 15 minutes has left for a person to look at.
+	// Lost has the carts that a recovery of the last id window has left for a person to look at.
 	// For each, it has the keys that have sold for it since just before that recovery, in order.
 	Lost map[string][]string `json:"lost,omitempty"`
 }
@@ -138,6 +139,48 @@ func (c *Client) MendCarts(ctx context.Context, differences []CartDifference) er
 		}
 	}
 	return nil
+}
+
+// MendReport is the lines that the cluster's own mend has found to differ.
+type MendReport struct {
+	// Differences were seen while their carts were at rest, and Unclear only while they were busy.
+	Differences, Unclear []CartDifference
+	IsCutShort           bool
+}
+
+// AwaitMend waits until the cluster has mended its carts after a recovery. Every node must run a build that does that.
+// It fails once no node has answered for the ProgressTimeout.
+func (c *Client) AwaitMend(ctx context.Context) (report MendReport, _ error) {
+	for answeredAt := time.Now(); ; {
+		reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.ReportMend, &adminpb.Empty{})
+		switch {
+		case err != nil && time.Since(answeredAt) > c.ProgressTimeout:
+			return report, fmt.Errorf("the cluster goes on mending its carts, but does not say how far it has got: %w", err)
+		case err != nil:
+		case reply.Unfinished:
+			answeredAt = time.Now()
+		default:
+			return mendReportOf(cartaudit.DecodeReport(string(reply.Found))), nil
+		}
+		if err := pause(ctx); err != nil {
+			return report, err
+		}
+	}
+}
+
+func mendReportOf(found cartaudit.Report) MendReport {
+	report := MendReport{IsCutShort: found.IsCutShort}
+	for _, d := range found.Differences {
+		line := CartDifference{
+			Cart: d.Cart, Key: d.Key, InRecord: d.InRecord, InLine: d.InLine, Unsold: d.Unsold, LostSale: d.LostSale,
+		}
+		if d.WasBusy {
+			report.Unclear = append(report.Unclear, line)
+		} else {
+			report.Differences = append(report.Differences, line)
+		}
+	}
+	return report
 }
 
 // FinishRecovery has the cluster stop saying that the recovery which began a lineage is unfinished.

@@ -2975,6 +2975,58 @@ func (x *FinishRecoveryRequest) GetLineage() uint64 {
 	return 0
 }
 
+type MendReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Unfinished    bool                   `protobuf:"varint,1,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Found         []byte                 `protobuf:"bytes,2,opt,name=found,proto3" json:"found,omitempty"` // in package cartaudit's encoding of a Report
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MendReport) Reset() {
+	*x = MendReport{}
+	mi := &file_admin_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MendReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MendReport) ProtoMessage() {}
+
+func (x *MendReport) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MendReport.ProtoReflect.Descriptor instead.
+func (*MendReport) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *MendReport) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
+func (x *MendReport) GetFound() []byte {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
 type CartMendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Differences   []*CartDifference      `protobuf:"bytes,1,rep,name=differences,proto3" json:"differences,omitempty"`
@@ -2984,7 +3036,7 @@ type CartMendRequest struct {
 
 func (x *CartMendRequest) Reset() {
 	*x = CartMendRequest{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3048,7 @@ func (x *CartMendRequest) String() string {
 func (*CartMendRequest) ProtoMessage() {}
 
 func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3061,7 @@ func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartMendRequest.ProtoReflect.Descriptor instead.
 func (*CartMendRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CartMendRequest) GetDifferences() []*CartDifference {
@@ -3035,7 +3087,7 @@ type CartDifference struct {
 
 func (x *CartDifference) Reset() {
 	*x = CartDifference{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3099,7 @@ func (x *CartDifference) String() string {
 func (*CartDifference) ProtoMessage() {}
 
 func (x *CartDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3112,7 @@ func (x *CartDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
 func (*CartDifference) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CartDifference) GetCart() []byte {
@@ -3121,7 +3173,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3185,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3198,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -3165,7 +3217,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3229,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3242,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -3214,7 +3266,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3278,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3291,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Verdict) GetError() string {
@@ -3296,7 +3348,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3360,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3373,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Part) GetWhole() uint64 {
@@ -3355,7 +3407,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3419,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3432,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReportRequest) GetInParts() bool {
@@ -3409,7 +3461,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3473,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3486,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecoveryReport) GetReport() []byte {
@@ -3476,7 +3528,7 @@ type RecoveryOrder struct {
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3540,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3553,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RecoveryOrder) GetOrder() []byte {
@@ -3536,7 +3588,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3600,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3613,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -3594,7 +3646,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3658,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3671,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -3638,7 +3690,7 @@ type SettingFilter struct {
 
 func (x *SettingFilter) Reset() {
 	*x = SettingFilter{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3702,7 @@ func (x *SettingFilter) String() string {
 func (*SettingFilter) ProtoMessage() {}
 
 func (x *SettingFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3715,7 @@ func (x *SettingFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
 func (*SettingFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SettingFilter) GetName() string {
@@ -3682,7 +3734,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3746,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3759,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -3731,7 +3783,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3795,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3808,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Setting) GetName() string {
@@ -3805,7 +3857,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +3869,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +3882,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SettingChange) GetName() string {
@@ -3868,7 +3920,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +3932,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3945,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RuleChange) GetPrefix() []byte {
@@ -3947,7 +3999,7 @@ type RuleChangeReply struct {
 
 func (x *RuleChangeReply) Reset() {
 	*x = RuleChangeReply{}
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4011,7 @@ func (x *RuleChangeReply) String() string {
 func (*RuleChangeReply) ProtoMessage() {}
 
 func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4024,7 @@ func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChangeReply.ProtoReflect.Descriptor instead.
 func (*RuleChangeReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{55}
+	return file_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RuleChangeReply) GetOvertaken() bool {
@@ -3993,7 +4045,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4057,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4070,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{56}
+	return file_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -4053,7 +4105,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4117,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4130,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{57}
+	return file_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Token) GetName() string {
@@ -4115,7 +4167,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[58]
+	mi := &file_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4179,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[58]
+	mi := &file_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4192,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{58}
+	return file_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -4195,7 +4247,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[59]
+	mi := &file_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4259,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[59]
+	mi := &file_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4272,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{59}
+	return file_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -4539,7 +4591,13 @@ const file_admin_proto_rawDesc = "" +
 	"\aunclear\x18\x05 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\aunclear\x126\n" +
 	"\x06losses\x18\x06 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\x06losses\"1\n" +
 	"\x15FinishRecoveryRequest\x12\x18\n" +
-	"\alineage\x18\x01 \x01(\x04R\alineage\"S\n" +
+	"\alineage\x18\x01 \x01(\x04R\alineage\"B\n" +
+	"\n" +
+	"MendReport\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x01 \x01(\bR\n" +
+	"unfinished\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\fR\x05found\"S\n" +
 	"\x0fCartMendRequest\x12@\n" +
 	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\xb7\x01\n" +
 	"\x0eCartDifference\x12\x12\n" +
@@ -4648,7 +4706,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12StrayMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xd9\x10\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x9a\x11\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -4663,7 +4721,9 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12C\n" +
 	"\tMendCarts\x12\x1f.larch.admin.v1.CartMendRequest\x1a\x15.larch.admin.v1.Empty\x12N\n" +
-	"\x0eFinishRecovery\x12%.larch.admin.v1.FinishRecoveryRequest\x1a\x15.larch.admin.v1.Empty\x12G\n" +
+	"\x0eFinishRecovery\x12%.larch.admin.v1.FinishRecoveryRequest\x1a\x15.larch.admin.v1.Empty\x12?\n" +
+	"\n" +
+	"ReportMend\x12\x15.larch.admin.v1.Empty\x1a\x1a.larch.admin.v1.MendReport\x12G\n" +
 	"\x06Report\x12\x1d.larch.admin.v1.ReportRequest\x1a\x1e.larch.admin.v1.RecoveryReport\x12>\n" +
 	"\x06Excuse\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12?\n" +
 	"\aRecover\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12J\n" +
@@ -4702,7 +4762,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),           // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),             // 1: larch.admin.v1.LoanReply
@@ -4743,31 +4803,32 @@ var file_admin_proto_goTypes = []any{
 	(*CartAuditRequest)(nil),      // 36: larch.admin.v1.CartAuditRequest
 	(*CartAuditReply)(nil),        // 37: larch.admin.v1.CartAuditReply
 	(*FinishRecoveryRequest)(nil), // 38: larch.admin.v1.FinishRecoveryRequest
-	(*CartMendRequest)(nil),       // 39: larch.admin.v1.CartMendRequest
-	(*CartDifference)(nil),        // 40: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),         // 41: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),           // 42: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),               // 43: larch.admin.v1.Verdict
-	(*Part)(nil),                  // 44: larch.admin.v1.Part
-	(*ReportRequest)(nil),         // 45: larch.admin.v1.ReportRequest
-	(*RecoveryReport)(nil),        // 46: larch.admin.v1.RecoveryReport
-	(*RecoveryOrder)(nil),         // 47: larch.admin.v1.RecoveryOrder
-	(*NodeStateRequest)(nil),      // 48: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),        // 49: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),         // 50: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),           // 51: larch.admin.v1.SettingList
-	(*Setting)(nil),               // 52: larch.admin.v1.Setting
-	(*SettingChange)(nil),         // 53: larch.admin.v1.SettingChange
-	(*RuleChange)(nil),            // 54: larch.admin.v1.RuleChange
-	(*RuleChangeReply)(nil),       // 55: larch.admin.v1.RuleChangeReply
-	(*TokenList)(nil),             // 56: larch.admin.v1.TokenList
-	(*Token)(nil),                 // 57: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),       // 58: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),         // 59: larch.admin.v1.PutTokenReply
-	nil,                           // 60: larch.admin.v1.Verdict.SumsEntry
-	nil,                           // 61: larch.admin.v1.TokenList.HeardEntry
-	nil,                           // 62: larch.admin.v1.PutTokenReply.RemovedAtEntry
-	nil,                           // 63: larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	(*MendReport)(nil),            // 39: larch.admin.v1.MendReport
+	(*CartMendRequest)(nil),       // 40: larch.admin.v1.CartMendRequest
+	(*CartDifference)(nil),        // 41: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),         // 42: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),           // 43: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),               // 44: larch.admin.v1.Verdict
+	(*Part)(nil),                  // 45: larch.admin.v1.Part
+	(*ReportRequest)(nil),         // 46: larch.admin.v1.ReportRequest
+	(*RecoveryReport)(nil),        // 47: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),         // 48: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil),      // 49: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),        // 50: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),         // 51: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),           // 52: larch.admin.v1.SettingList
+	(*Setting)(nil),               // 53: larch.admin.v1.Setting
+	(*SettingChange)(nil),         // 54: larch.admin.v1.SettingChange
+	(*RuleChange)(nil),            // 55: larch.admin.v1.RuleChange
+	(*RuleChangeReply)(nil),       // 56: larch.admin.v1.RuleChangeReply
+	(*TokenList)(nil),             // 57: larch.admin.v1.TokenList
+	(*Token)(nil),                 // 58: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),       // 59: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),         // 60: larch.admin.v1.PutTokenReply
+	nil,                           // 61: larch.admin.v1.Verdict.SumsEntry
+	nil,                           // 62: larch.admin.v1.TokenList.HeardEntry
+	nil,                           // 63: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	nil,                           // 64: larch.admin.v1.PutTokenReply.StrayMachinesEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -4789,23 +4850,23 @@ var file_admin_proto_depIdxs = []int32{
 	19, // 16: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
 	32, // 17: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
 	33, // 18: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	40, // 19: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	41, // 19: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
 	36, // 20: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	40, // 21: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
-	40, // 22: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
-	40, // 23: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
-	43, // 24: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	41, // 21: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
+	41, // 22: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
+	41, // 23: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	44, // 24: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
 	19, // 25: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	60, // 26: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	44, // 27: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
-	44, // 28: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
-	44, // 29: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
-	52, // 30: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	57, // 31: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	61, // 32: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	61, // 26: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	45, // 27: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
+	45, // 28: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
+	45, // 29: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
+	53, // 30: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	58, // 31: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	62, // 32: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
 	18, // 33: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	62, // 34: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	63, // 35: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	63, // 34: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	64, // 35: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
 	2,  // 36: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
 	12, // 37: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
 	13, // 38: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
@@ -4815,63 +4876,65 @@ var file_admin_proto_depIdxs = []int32{
 	2,  // 42: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
 	34, // 43: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
 	34, // 44: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	41, // 45: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	42, // 45: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
 	36, // 46: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	39, // 47: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	40, // 47: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
 	38, // 48: larch.admin.v1.Admin.FinishRecovery:input_type -> larch.admin.v1.FinishRecoveryRequest
-	45, // 49: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
-	47, // 50: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	47, // 51: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 52: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 53: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 54: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 55: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 56: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 57: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	48, // 58: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	50, // 59: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	53, // 60: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	54, // 61: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
-	2,  // 62: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
-	25, // 63: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 64: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	58, // 65: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 66: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 67: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 68: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 69: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 70: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	17, // 71: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	22, // 72: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	29, // 73: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	31, // 74: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	35, // 75: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	35, // 76: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	42, // 77: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	37, // 78: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 79: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	2,  // 80: larch.admin.v1.Admin.FinishRecovery:output_type -> larch.admin.v1.Empty
-	46, // 81: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 82: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 83: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 84: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 85: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 86: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 87: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 88: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 89: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	49, // 90: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	51, // 91: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	52, // 92: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	55, // 93: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
-	2,  // 94: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
-	2,  // 95: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	56, // 96: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	59, // 97: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 98: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 99: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	68, // [68:100] is the sub-list for method output_type
-	36, // [36:68] is the sub-list for method input_type
+	2,  // 49: larch.admin.v1.Admin.ReportMend:input_type -> larch.admin.v1.Empty
+	46, // 50: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
+	48, // 51: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	48, // 52: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 53: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 54: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 55: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 56: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 57: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 58: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	49, // 59: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	51, // 60: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	54, // 61: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	55, // 62: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
+	2,  // 63: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
+	25, // 64: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 65: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	59, // 66: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 67: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 68: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 69: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 70: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 71: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 72: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	22, // 73: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	29, // 74: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	31, // 75: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	35, // 76: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	35, // 77: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	43, // 78: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	37, // 79: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 80: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	2,  // 81: larch.admin.v1.Admin.FinishRecovery:output_type -> larch.admin.v1.Empty
+	39, // 82: larch.admin.v1.Admin.ReportMend:output_type -> larch.admin.v1.MendReport
+	47, // 83: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 84: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 85: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 86: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 87: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 88: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 89: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 90: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 91: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	50, // 92: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	52, // 93: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	53, // 94: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	56, // 95: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
+	2,  // 96: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
+	2,  // 97: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	57, // 98: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	60, // 99: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 100: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 101: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	69, // [69:102] is the sub-list for method output_type
+	36, // [36:69] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
 	36, // [36:36] is the sub-list for extension extendee
 	0,  // [0:36] is the sub-list for field type_name
@@ -4888,7 +4951,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

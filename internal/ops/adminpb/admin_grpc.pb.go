@@ -32,6 +32,7 @@ const (
 	Admin_AuditCarts_FullMethodName      = "/larch.admin.v1.Admin/AuditCarts"
 	Admin_MendCarts_FullMethodName       = "/larch.admin.v1.Admin/MendCarts"
 	Admin_FinishRecovery_FullMethodName  = "/larch.admin.v1.Admin/FinishRecovery"
+	Admin_ReportMend_FullMethodName      = "/larch.admin.v1.Admin/ReportMend"
 	Admin_Report_FullMethodName          = "/larch.admin.v1.Admin/Report"
 	Admin_Excuse_FullMethodName          = "/larch.admin.v1.Admin/Excuse"
 	Admin_Recover_FullMethodName         = "/larch.admin.v1.Admin/Recover"
@@ -80,8 +81,10 @@ type AdminClient interface {
 	AuditCarts(ctx context.Context, in *CartAuditRequest, opts ...grpc.CallOption) (*CartAuditReply, error)
 	// MendCarts has records write to some of their lines again. It is harmless if those do not differ.
 	MendCarts(ctx context.Context, in *CartMendRequest, opts ...grpc.CallOption) (*Empty, error)
-	// FinishRecovery records that larch recover has mended the carts. It needs format 11.
+	// FinishRecovery records that larch recover has mended the carts. It does so only in format 11.
 	FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*Empty, error)
+	// ReportMend says how far the cluster has got with mending its carts by itself. A build of format 11 lacks it.
+	ReportMend(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MendReport, error)
 	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
 	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
 	Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*RecoveryReport, error)
@@ -247,6 +250,16 @@ func (c *adminClient) FinishRecovery(ctx context.Context, in *FinishRecoveryRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Admin_FinishRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ReportMend(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*MendReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MendReport)
+	err := c.cc.Invoke(ctx, Admin_ReportMend_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -452,8 +465,10 @@ type AdminServer interface {
 	AuditCarts(context.Context, *CartAuditRequest) (*CartAuditReply, error)
 	// MendCarts has records write to some of their lines again. It is harmless if those do not differ.
 	MendCarts(context.Context, *CartMendRequest) (*Empty, error)
-	// FinishRecovery records that larch recover has mended the carts. It needs format 11.
+	// FinishRecovery records that larch recover has mended the carts. It does so only in format 11.
 	FinishRecovery(context.Context, *FinishRecoveryRequest) (*Empty, error)
+	// ReportMend says how far the cluster has got with mending its carts by itself. A build of format 11 lacks it.
+	ReportMend(context.Context, *Empty) (*MendReport, error)
 	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
 	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
 	Report(context.Context, *ReportRequest) (*RecoveryReport, error)
@@ -533,6 +548,9 @@ func (UnimplementedAdminServer) MendCarts(context.Context, *CartMendRequest) (*E
 }
 func (UnimplementedAdminServer) FinishRecovery(context.Context, *FinishRecoveryRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRecovery not implemented")
+}
+func (UnimplementedAdminServer) ReportMend(context.Context, *Empty) (*MendReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportMend not implemented")
 }
 func (UnimplementedAdminServer) Report(context.Context, *ReportRequest) (*RecoveryReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
@@ -836,6 +854,24 @@ func _Admin_FinishRecovery_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).FinishRecovery(ctx, req.(*FinishRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ReportMend_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ReportMend(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ReportMend_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ReportMend(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1204,6 +1240,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishRecovery",
 			Handler:    _Admin_FinishRecovery_Handler,
+		},
+		{
+			MethodName: "ReportMend",
+			Handler:    _Admin_ReportMend_Handler,
 		},
 		{
 			MethodName: "Report",

@@ -105,7 +105,7 @@ func TestARestoreKnowsWhatARecoveryMayHaveLost(t *testing.T) {
 	s := newSource(t, 0)
 	s.pass()
 	recovered := s.owner("a").Meta()
-	recovered.AddGap()
+	recovered.AddGap(recovered.Logical)
 	recovered.NoteLoss(1)
 	s.pass()
 	s.takeBase(s.pass)

@@ -1,4 +1,7 @@
-// Package cartmend brings the lines of carts back to what their records say, after a recovery that may have lost either.
+// Package cartmend is the operator's mend of carts: it brings their lines back to what their records say, and names them.
+//
+// A cluster mends by itself after a recovery (see cartaudit.Mender). This package then says what was done, and tries
+// again the lines that lacked stock. It does the whole work only beside nodes of an earlier release.
 package cartmend
 
 import (
@@ -53,8 +56,10 @@ func (s sighting) lacksStock() bool {
 type cartMending struct {
 	out     io.Writer
 	pending map[cartLine]sighting // nil before the first audit
-	named   map[cartLine]bool
-	lost    map[string][]string // as the audits have found them; see adminclient.CartAudit
+	// reported has the lines that the cluster had mended before the first audit.
+	reported map[cartLine]sighting
+	named    map[cartLine]bool
+	lost     map[string][]string // as the audits have found them; see adminclient.CartAudit
 }
 
 // Run brings the lines of carts back to what their records say, after a recovery that may have lost either.
@@ -63,8 +68,20 @@ type cartMending struct {
 // A cart that is in use can ignore a mend, and keep an audit from being sure. So a line is done with only when an audit
 // no longer finds it, even as unclear.
 func Run(ctx context.Context, cluster Cluster, out io.Writer) error {
+	return RunAfter(ctx, cluster, adminclient.MendReport{}, out)
+}
+
+// RunAfter is Run, for a cluster that has made its own mend. It names the lines of that mend's report too.
+func RunAfter(ctx context.Context, cluster Cluster, report adminclient.MendReport, out io.Writer) error {
 	m := &cartMending{out: out, named: map[cartLine]bool{}, lost: map[string][]string{}}
+	m.reported = map[cartLine]sighting{}
+	for i, d := range slices.Concat(report.Differences, report.Unclear) {
+		m.reported[cartLine{d.Cart, d.Key}] = sighting{CartDifference: d, believed: true, proven: i < len(report.Differences)}
+	}
 	err := m.run(ctx, cluster)
+	if report.IsCutShort {
+		fmt.Fprintln(out, "More lines have been mended than are named here. The log of the directory's leader has them all.")
+	}
 	for _, s := range inCartOrder(m.pending) {
 		switch {
 		case !s.believed:
@@ -144,6 +161,9 @@ func (m *cartMending) note(audit *adminclient.CartAudit) (advanced bool) {
 	}
 	for _, d := range audit.Differences {
 		found[cartLine{d.Cart, d.Key}] = sighting{CartDifference: d, believed: true, atRest: true, proven: true}
+	}
+	if isFirst {
+		m.pending = m.reported
 	}
 	for _, s := range inCartOrder(m.pending) {
 		if _, remains := found[cartLine{s.Cart, s.Key}]; !remains {

@@ -1,4 +1,5 @@
-// Package cartaudit compares the records of carts with their lines, for `larch verify` and `larch recover`.
+// Package cartaudit compares the records of carts with their lines, for `larch verify` and for the mend that follows
+// `larch recover`.
 //
 // The two lie in different ranges, and cannot be read at one moment. But while a record is settled and stays at one
 // step, none of its lines may change. So a difference counts only if the line was read between two reads of the record
@@ -31,6 +32,8 @@ type Difference struct {
 	LostSale bool
 	// Ahead says the same of a record of format 10. Its line rightly holds less, and is not mended.
 	Ahead bool
+	// WasBusy says that the record was at work, so that the line may only have awaited a write.
+	WasBusy bool
 }
 
 // Loss is a cart that a person must look at, since no mend can make its record and its keys agree on what was sold.
@@ -45,6 +48,8 @@ type Request struct {
 	End  string // the key before which the audit ends, or empty
 	// SalesSince, unless it is zero, has the page compare sales instead: those that records and keys have made since then.
 	SalesSince command.LogicalTime
+	// ListsAwaited asks for Findings.Awaited.
+	ListsAwaited bool
 }
 
 // Findings is what one page has shown.
@@ -54,6 +59,7 @@ type Findings struct {
 	// Unclear lines seemed to differ while their records were at work. Most only await a write, or its note.
 	Unclear []Difference
 	Losses  []Loss
+	Awaited []string      // the carts for which carts.Record.IsAwaitedByMend holds
 	Next    *carts.Cursor // nil at the end
 	// MayLackSalesSince is not zero if the page's range has lately been recovered. All keys should then be audited again,
 	// with the earliest such time for SalesSince.
@@ -66,6 +72,9 @@ func Run(via command.Submitter, request Request, done func(Findings, error)) {
 	list := command.Command{
 		Op: command.CartList, Value: p.From.Name, End: p.End, N: int64(p.SalesSince), M: carts.MaxListBytes,
 	}
+	if p.ListsAwaited {
+		list.ID = carts.ListsAwaited
+	}
 	p.send([]command.Request{one(cmp.Or(p.From.Key, "\x00"), list)}, func(results []command.Result) {
 		p.compare(&results[0])
 	})
@@ -75,7 +84,7 @@ func Run(via command.Submitter, request Request, done func(Findings, error)) {
 // a sale that the line has lost, and reserves what it lacks if there is stock. It does not wait for those writes.
 // A record in the midst of a change does nothing, so only another audit shows that a line has been mended.
 //
-// Mend only once the whole audit has ended. While a record is at work, no difference of its other lines is confirmed.
+// While a record is at work on a mend, its other lines are at most unclear.
 func Mend(via command.Submitter, differences []Difference, done func(error)) {
 	differences = slices.DeleteFunc(slices.Clone(differences), func(d Difference) bool { return d.Ahead })
 	failures := make([]error, len(differences))
@@ -186,6 +195,8 @@ func (p *page) compare(list *command.Result) {
 		switch listed := (carts.Glimpse{Held: it.N}); {
 		case carts.IsLostItem(&it):
 			p.found.Losses = append(p.found.Losses, Loss{Cart: it.Value})
+		case carts.IsAwaitedItem(&it):
+			p.found.Awaited = append(p.found.Awaited, it.Value)
 		case it.Stock && p.SalesSince != 0:
 			salesOfKeys = append(salesOfKeys, it)
 		default:
@@ -272,7 +283,7 @@ func (p *page) conclude() {
 		if s.listedAsLine || s.line.Held == 0 || s.line.Unsold {
 			found := Difference{
 				Cart: s.cart, Key: s.key, InRecord: s.record.Held, InLine: s.line.Held,
-				Unsold: s.line.Unsold, Ahead: s.isAhead(),
+				Unsold: s.line.Unsold, Ahead: s.isAhead(), WasBusy: s.busy,
 			}
 			if s.busy {
 				p.found.Unclear = append(p.found.Unclear, found)

@@ -212,6 +212,8 @@ func (t *taker) sweep(ctx context.Context, op command.Op, from command.Cursor, v
 
 func failure(call *command.Call) error {
 	switch {
+	case call.Cause == command.Mending:
+		return errors.New(call.Reason)
 	case call.Status != command.Done:
 		return fmt.Errorf("a range does not answer just now (%v)", call.Status)
 	case call.Results[0].Code != command.Trimmed:

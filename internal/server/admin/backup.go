@@ -194,6 +194,9 @@ func unanswered(call *command.Call) error {
 	if call.Status == command.Done {
 		return nil
 	}
+	if call.Cause == command.Mending {
+		return errors.New(call.Reason)
+	}
 	return fmt.Errorf("a range does not answer just now (%v); see larch status", call.Status)
 }
 

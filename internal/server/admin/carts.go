@@ -8,12 +8,13 @@ import (
 
 	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
-// For the two calls in this file a node asks others, since only a node may read a line or mend one.
+// To audit or to mend, a node asks others, since only a node may read a line or mend one.
 
 func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditRequest) (*adminpb.CartAuditReply, error) {
 	m, err := member(ctx, s.Core)
@@ -68,7 +69,21 @@ func (s service) FinishRecovery(ctx context.Context, request *adminpb.FinishReco
 	if uint64(m.Lineage) != request.Lineage {
 		return nil, toStatus(errors.New("this node is of another recovery than the one whose carts were mended"))
 	}
+	if m.Directory.Formats().Active >= formats.V12 { // every node mends, and only a mend knows when it has finished
+		return &adminpb.Empty{}, nil
+	}
 	return &adminpb.Empty{}, await(ctx, m.Directory.FinishRecovery)
+}
+
+func (s service) ReportMend(ctx context.Context, _ *adminpb.Empty) (*adminpb.MendReport, error) {
+	m, err := member(ctx, s.Core)
+	if err == nil {
+		err = await(ctx, m.Directory.CatchUp)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &adminpb.MendReport{Unfinished: m.Directory.RecoveryIsUnfinished(), Found: []byte(m.Directory.MendReport())}, nil
 }
 
 func (s service) MendCarts(ctx context.Context, request *adminpb.CartMendRequest) (*adminpb.Empty, error) {

@@ -57,7 +57,7 @@ func assemble(c *Core) (*Member, error) {
 	})
 	m.Router = router.New(router.Config{Runtime: rt, Ticks: m.Ticks, Links: m.Links, Self: m.Node})
 	m.Ticker = ticker.New(ticker.Config{
-		Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.leadsDirectory,
+		Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.keepsTicks,
 		Format: func() formats.Version { return m.Directory.Formats().Active },
 	})
 	m.Ticker.Learn(m.Directory.Record(ticker.RecordName))
@@ -91,7 +91,9 @@ func assemble(c *Core) (*Member, error) {
 		Wanted: func() int { return m.Directory.Fleet().Replicas },
 	})
 
+	m.mender = m.newMender(cfg.Logger)
 	m.Directory.OnChange(m.learn)
+	m.learnOfMend()
 	m.learnNodes()
 	for _, d := range m.Directory.Ranges() {
 		m.learnRange(d)

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"log/slog"
+
+	"github.com/larchkv/larch/internal/routing/cartaudit"
 	"github.com/larchkv/larch/internal/routing/cartdriver"
 )
 
@@ -14,3 +17,39 @@ func (m *Member) newCartDriver(cfg Config) *cartdriver.Driver {
 		Backlogged: m.Router.Backlogged, MaxBytes: max(cfg.Host.MemoryBytes/cartsShare, leastCartBytes),
 	})
 }
+
+// newMender comes after the host is opened.
+func (m *Member) newMender(logger *slog.Logger) *cartaudit.Mender {
+	return cartaudit.NewMender(cartaudit.MenderConfig{
+		Runtime: m.rt, Router: m.Router, IsUnfinished: m.Directory.RecoveryIsUnfinished, Leads: m.leadsDirectory,
+		Finish: m.Directory.FinishRecovery,
+		Boundaries: func() (starts []string) {
+			for _, d := range m.Directory.Ranges() {
+				starts = append(starts, d.Start)
+			}
+			return starts
+		},
+		Report: func(differences []cartaudit.Difference, done func(error)) {
+			if len(differences) == 0 {
+				done(nil)
+				return
+			}
+			for _, d := range differences {
+				logger.Info("mending a cart's line", "cart", d.Cart, "key", d.Key, "in_record", d.InRecord,
+					"in_line", d.InLine, "key_lacks_sale", d.Unsold, "record_lacks_sale", d.LostSale)
+			}
+			m.Directory.UpdateMendReport(func(old string) string { return cartaudit.DecodeReport(old).With(differences) }, done)
+		},
+	})
+}
+
+// learnOfMend has the node go by whether its copy of the directory has a recovery that is unfinished.
+func (m *Member) learnOfMend() {
+	m.mu.Lock() // or an earlier reading could be stored last
+	m.Host.SetMending(m.Directory.RecoveryIsUnfinished())
+	m.mu.Unlock()
+	m.mender.Wake()
+}
+
+// keepsTicks reports whether the node is to advance the ticks. They stand still during a mend, so nothing is forgotten.
+func (m *Member) keepsTicks() bool { return m.leadsDirectory() && !m.Directory.RecoveryIsUnfinished() }

@@ -13,6 +13,7 @@ import (
 func (m *Member) learn(records []command.Record) {
 	m.learnNodes()
 	m.LearnHistoryWindow()
+	m.learnOfMend()
 	for _, rec := range records {
 		m.Ticker.Learn(rec)
 		if d, ok := directory.ParseRange(rec); ok {

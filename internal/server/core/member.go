@@ -21,6 +21,7 @@ import (
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/routing/call"
+	"github.com/larchkv/larch/internal/routing/cartaudit"
 	"github.com/larchkv/larch/internal/routing/cartdriver"
 	"github.com/larchkv/larch/internal/routing/forward"
 	"github.com/larchkv/larch/internal/routing/relay"
@@ -59,6 +60,7 @@ type Member struct {
 	history    atomic.Int64 // the history window, which every entry asks for
 	fence      *fence.Fence
 	rebalancer *rebalancer.Rebalancer
+	mender     *cartaudit.Mender
 
 	mu     sync.Mutex
 	routed *directory.Fleet // whose nodes the router has

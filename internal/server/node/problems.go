@@ -78,8 +78,8 @@ func cutOffCheck(m *core.Member) problem.Check {
 func recoveryCheck(m *core.Member) problem.Check {
 	return problem.Check{
 		Kind:    "recovery-unfinished",
-		Why:     "keys may lack sales that their carts have made, since larch recover has not finished",
-		Advice:  "unless it is running, run it again at once, and take stock if an id window has passed since it began",
+		Why:     "keys may lack sales that their carts have made, since the mend after larch recover has not finished",
+		Advice:  "it goes on by itself while every range has a leader; stock-takes, imports, part sales, exports and backups wait",
 		Present: m.Directory.RecoveryIsUnfinished,
 	}
 }

@@ -1,11 +1,8 @@
 package apply
 
 import (
-	"fmt"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -110,55 +107,6 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 
 	m.meta = left
 	return Effect{Range: left.Range, Child: newMachine(m.env, right, trees)}, nil
-}
-
-// A Piece is a new range that takes some keys of a dissolved one.
-type Piece struct {
-	*keyspace.Descriptor
-	LostIn uint64 // as in statedb.Meta, or zero if it has every write that was acknowledged
-}
-
-// Dissolve ends the range outside its log, and makes new ranges of some parts of its keys. It is the operator's last
-// resort, for a range that will not come back by itself. The replica's id is left on a tombstone.
-//
-// The new ranges begin with no log, so tail, the rest of this range's, is applied first. If a crash comes between the
-// two batches, the new ranges exist beside a remnant of this one, and Dissolve without any pieces finishes the work.
-func (m *Machine) Dissolve(tail []*pb.Entry, pieces []Piece, tombstone keyspace.ReplicaID) error {
-	if len(pieces) == 0 {
-		return m.Erase(tombstone)
-	}
-	if err := m.ApplyTail(tail); err != nil {
-		return err
-	}
-	m.holdFloor()
-	earlierGaps := m.meta.Gaps
-	m.meta.AddGap()
-	if err := m.partCartsOfPieces(pieces, earlierGaps); err != nil {
-		return err
-	}
-	had := m.meta.Range.Span
-	children := make([]statedb.Meta, len(pieces))
-	for i, d := range pieces {
-		if !had.Covers(d.Span) {
-			panic(fmt.Sprintf("%v cannot give its keys to %v", m.meta.Range, d))
-		}
-		children[i] = m.meta
-		children[i].Range, children[i].Applied, children[i].Child = d.Descriptor, statedb.InitialApplied, 0
-		children[i].NoteLoss(d.LostIn)
-		if d.LostIn == 0 && m.meta.Format >= formats.V11 { // its carts have no cause for doubt
-			children[i].Gaps = earlierGaps
-		}
-		children[i].Estimated = m.meta.Estimated || d.Span != had
-		children[i].RowOffsetKnown = m.meta.RowOffsetKnown && d.Span == had
-	}
-	remnant := *m.meta.Range
-	remnant.End = remnant.Start + "\x00" // so that the pieces are credited with the rows
-	m.meta.Range = &remnant
-	m.Close()
-	if err := m.trees.Divide(had, &m.meta, children); err != nil {
-		return err
-	}
-	return m.Erase(tombstone)
 }
 
 // Foresee returns the descriptor that a range would have after some more entries.

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -31,7 +32,7 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 		}
 		before := len(result.Items)
 		if since == 0 {
-			result.Items, malformed = appendListed(result.Items, name, value)
+			result.Items, malformed = m.appendListed(result.Items, name, value, c)
 		} else {
 			result.Items, malformed = m.appendSales(result.Items, name, value, c)
 		}
@@ -46,7 +47,7 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 		err = m.trees.Scan(statedb.Carts, bounds, visit)
 	case isOfOneCart:
 		if err = m.trees.Scan(statedb.IDs, bounds, visit); err == nil {
-			err = m.markLateSales(start, result.Items)
+			result.Items, err = m.lateCopies(start, result.Items)
 		}
 	default:
 		err = m.trees.ScanSince(bounds, m.clockBefore(since), visit)
@@ -57,19 +58,27 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 	return result, errors.Join(err, malformed)
 }
 
-// markLateSales sets the N of those of a cart's listed sales that its record does not owe.
-func (m *Machine) markLateSales(cart string, sales []command.Item) error {
+// lateCopies makes a cart's listed sales ready to be sent again. It sets the N of those that its record does not owe.
+func (m *Machine) lateCopies(cart string, sales []command.Item) ([]command.Item, error) {
 	r, err := m.loadCart(cart)
+	if err != nil {
+		return nil, err
+	}
+	sales = slices.DeleteFunc(sales, func(sale command.Item) bool {
+		soldAt := command.LogicalTime(sale.M)
+		return r.Disowns(soldAt) || r.Checking && r.OwesSale(sale.Key, soldAt) // a check must be the first to put its sale
+	})
 	for i := 0; i < len(sales) && err == nil; i++ {
-		if sale := &sales[i]; !r.OwesSale(sale.Key, command.LogicalTime(sale.M)) {
+		sale := &sales[i]
+		if sale.Value, err = r.LateCopy(sale.Value); !r.OwesSale(sale.Key, command.LogicalTime(sale.M)) {
 			sale.N = command.SaleIsLate
 		}
 	}
-	return err
+	return sales, err
 }
 
 // appendListed appends the items of a CartList for one pair of the tree of carts.
-func appendListed(items []command.Item, name, value []byte) ([]command.Item, error) {
+func (m *Machine) appendListed(items []command.Item, name, value []byte, c *command.Command) ([]command.Item, error) {
 	key, cart := statedb.SplitName([]byte(string(name)))
 	timestamp, encoded := statedb.SplitTimestamp(value)
 	if statedb.IsLineName(name) && timestamp == statedb.Forever {
@@ -83,8 +92,11 @@ func appendListed(items []command.Item, name, value []byte) ([]command.Item, err
 	if err := r.Decode(key, string(encoded)); err != nil {
 		return items, err
 	}
-	if r.Lost {
+	if r.ShowsLostWrites() {
 		items = append(items, carts.LostItem(key))
+	}
+	if c.ID == carts.ListsAwaited && (r.IsAwaitedByMend() || needsCheck(&m.meta, key, &r)) {
+		items = append(items, carts.AwaitedItem(key))
 	}
 	for _, it := range r.Items {
 		if !r.Embedded {
@@ -138,7 +150,7 @@ func appendFinished(items []command.Item, cart, encoded string, since command.Lo
 	if err := r.Decode(cart, encoded); err != nil {
 		return items, err
 	}
-	if r.Lost && r.Step >= since {
+	if r.ShowsLostWrites() && r.Step >= since {
 		items = append(items, carts.LostItem(cart))
 	}
 	for _, it := range r.Items {

@@ -37,6 +37,8 @@ type cartScratch struct {
 	step  command.LogicalTime // as it was stored
 	local carts.Local
 	home  home
+	// tail is nil unless a recovery is applying entries that may not be committed.
+	tail *tailLedger
 
 	// entryBytes is the size of the records that the entry at entryIndex has worked on so far.
 	entryIndex uint64
@@ -100,6 +102,9 @@ func (m *Machine) storeCart(name string, waiter *command.Call) error {
 	r := &s.record.Record
 	if m.meta.Format >= formats.V11 {
 		m.dateSteps()
+	}
+	if s.tail != nil {
+		s.tail.noteRecord(name, r)
 	}
 	if err := r.Check(); err != nil {
 		panic(fmt.Sprintf("r%d: entry %d: cart %q: %v", m.meta.Range.ID, m.meta.Applied.Index, name, err))
@@ -267,6 +272,7 @@ func (m *Machine) writeInternal(call *command.Call) error {
 	}
 	now := &m.carts.local.Now
 	if m.carts.isFollowed = true; c.Op == command.CartMend {
+		m.loseIfForgotten(call.Key, r)
 		r.StoreLines(m.moment(call.Key)) // before any step, which would take the lines for embedded until the request ends
 	}
 	switch m.beginSteps(call.Key, nil); c.Op {
@@ -283,6 +289,14 @@ func (m *Machine) writeInternal(call *command.Call) error {
 	return m.storeCart(call.Key, nil)
 }
 
+// loseIfForgotten is for a mend of a cart that is unknown to a range which has lost nothing. A recovery has set one of its
+// keys back to before the cart's end, and the record has been forgotten since. Nobody can tell whether that key has sold.
+func (m *Machine) loseIfForgotten(name string, r *carts.Record) {
+	if r.State == command.NoCart && r.Doubt == (carts.Doubt{}) && m.meta.Format >= formats.V12 {
+		r.Lose(carts.Doubt{After: m.meta.Logical, Recovery: keyspace.GenerationOf(m.meta.Range.Epoch)}, m.moment(name))
+	}
+}
+
 func (m *Machine) takeNote(call *command.Call, r *carts.Record) {
 	note, err := carts.DecodeNote(call.Commands[0].Value)
 	if err != nil {
@@ -291,6 +305,9 @@ func (m *Machine) takeNote(call *command.Call, r *carts.Record) {
 	}
 	if m.follow(note.Latest); note.TooOld && note.Step == r.Step {
 		m.event(observe.CartStepTooOld)
+	}
+	if tail := m.carts.tail; tail != nil && note.Step == m.carts.step {
+		tail.noteCommitted(note.Step)
 	}
 	now := &m.carts.local.Now
 	now.Time = max(now.Time, m.meta.Logical)

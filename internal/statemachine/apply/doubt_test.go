@@ -166,7 +166,7 @@ func TestWhatTheFirstOfTwoRecoveriesLostIsStillFound(t *testing.T) {
 
 func TestARecoveryOfFormat10ThatLostNothingLeavesNoDoubt(t *testing.T) {
 	n := stocked(t, "k").switchedToFormat10()
-	n.owner("cart").meta.AddGap()
+	n.owner("cart").meta.AddGap(n.owner("cart").meta.Logical)
 	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
 	n.switchedTo(formats.V11)
 	n.expectOfCart("another", withLines(command.CartCommit, 1), "NOHOLD")

@@ -16,7 +16,7 @@ import (
 func TestANameThatIsUsedAgainAfterARecoveryIsNoRepeat(t *testing.T) {
 	n := stocked(t, "k").switchedToFormat10()
 	meta := &n.owner("cart").meta
-	meta.AddGap()
+	meta.AddGap(meta.Logical)
 	for _, want := range []string{"98", "96"} {
 		n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 2), "0")
 		n.expectOfCart("cart", withLines(command.CartCommit, 1), "0")
@@ -43,7 +43,7 @@ func (n *node) loseCommands(cart string, commands ...command.Command) {
 	}
 	m.trees.Put(statedb.Carts, name, record)
 	m.trees.Put(statedb.IDs, name, nil)
-	survivor.AddGap()
+	survivor.AddGap(survivor.Logical)
 	m.meta.Gaps = survivor.Gaps
 	founded := *m.meta.Range
 	founded.Epoch = (keyspace.GenerationOf(founded.Epoch) + 1).First()
@@ -75,7 +75,7 @@ func TestARecordThatMayHaveLostASaleAsksEveryLineForAReserve(t *testing.T) {
 
 func TestAnEarlySaleStaysRefusedAfterARecoveryThatLostNoSale(t *testing.T) {
 	n, commit := stocked(t, "k").switchedToFormat10(), withLines(command.CartCommit, 1)
-	n.owner("cart").meta.AddGap()
+	n.owner("cart").meta.AddGap(n.owner("cart").meta.Logical)
 	n.expectOfCart("cart", commit, "NOHOLD")
 	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
 	n.expectOfCart("cart", commit, "NOHOLD")
@@ -164,7 +164,7 @@ func TestARefusedChangeDoesNotBringBackWhatALostSaleTook(t *testing.T) {
 
 func TestAGrantThatASecondRecoveryLosesIsNotTakenForARefusal(t *testing.T) {
 	n := stocked(t, "k").switchedToFormat10()
-	n.owner("cart").meta.AddGap()
+	n.owner("cart").meta.AddGap(n.owner("cart").meta.Logical)
 	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
 	n.loseCommands("cart", withLines(command.CartSell, 2, "k", 4), withLines(command.CartReserve, 3, "k", 5))
 	n.expectOfCart("cart", withLines(command.CartCommit, 1), "0")
@@ -175,7 +175,7 @@ func TestAGapThatARestoreRevivesHidesNoLaterOne(t *testing.T) {
 	n, commit := stocked(t, "k").switchedToFormat10(), withLines(command.CartCommit, 1)
 	meta := &n.owner("cart").meta
 	base := *meta
-	base.AddGap()
+	base.AddGap(base.Logical)
 	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
 	meta.Gaps = base.Gaps
 	n.loseCommands("cart", commit)
@@ -208,7 +208,7 @@ func TestALostCommitCanBeRepeatedAfterThePartSaleOfAnotherKey(t *testing.T) {
 
 func TestKnownIssueTheRetryOfASaleThatEveryRangeHasLostBarsItsRepeat(t *testing.T) {
 	n, commit := stocked(t, "k").switchedToFormat10(), withLines(command.CartCommit, 1)
-	n.owner("cart").meta.AddGap()
+	n.owner("cart").meta.AddGap(n.owner("cart").meta.Logical)
 	n.expectLostSaleToBeMiscounted(commit, withLines(command.CartReserve, 1, "k", 5), commit)
 }
 

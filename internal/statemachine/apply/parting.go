@@ -9,7 +9,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -90,12 +89,11 @@ func (m *Machine) finishParting(boundary string, step partingStep) (err error) {
 // partCartsOfPieces is for a state that a recovery divides, and that has just been given its gap. The keys beyond a
 // boundary may go on from a later state, in which an open cart has ended. So such a cart is lost. The keys list the
 // recent sales that they have made, so that the mend can tell which they have missed.
-func (m *Machine) partCartsOfPieces(pieces []Piece, earlierGaps []statedb.Gap) error {
+func (m *Machine) partCartsOfPieces(pieces []Piece, earlierGaps []statedb.Gap, doubt carts.Doubt) error {
 	step, gaps := wholeStep, m.meta.Gaps
 	step.soldSince = m.mayLackSalesSince()
 	m.meta.Gaps, m.meta.Parting = earlierGaps, statedb.Parting{} // or the records would check lines that are still local
 	defer func() { m.meta.Gaps = gaps }()
-	doubt := carts.Doubt{After: max(m.meta.Logical, 1), Recovery: keyspace.GenerationOf(pieces[0].Epoch)}
 	step.ready = func(local *carts.Local, r *carts.Record) {
 		if r.State == command.CartOpen {
 			r.Lose(doubt, local.Now)

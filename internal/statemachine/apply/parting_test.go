@@ -90,7 +90,7 @@ func TestARecoveryFromBeforeASplitSellsNoKeyTwice(t *testing.T) {
 		n.expect(n.request(fmt.Sprintf("cart%04d", i), commit), "0")
 	}
 	survivor := n.owner(last).meta
-	survivor.AddGap()
+	survivor.AddGap(survivor.Logical)
 	n.expect(n.request(last, reserve), "0")
 	n.expect(n.request(last, commit), "0")
 	for n.prepareSplit("m") {

@@ -128,7 +128,7 @@ func TestASourcingThatIsRunAgainAfterARecoveryAsksTheKeyThatItEmptied(t *testing
 	n := emptyStores(t, keys)
 	n.run("o", add("delivery", 2))
 	survivor := n.owner("cart").meta
-	survivor.AddGap()
+	survivor.AddGap(survivor.Logical)
 	order := source(1, command.SourceLine{Quantity: 2, Min: 2, Keys: keys})
 	run := func() {
 		for _, c := range []command.Command{order, withLines(command.CartCommit, 1)} {

@@ -1,6 +1,8 @@
 package carts
 
 import (
+	"slices"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -16,7 +18,8 @@ import (
 // A CartList with such an N lists instead the finished records' sales since then, and the part sales. An item's M is
 // the SoldAt. If the list is of one cart, and has a key in Expect, it has all that cart's sales of that key instead, each
 // with its Write as its Value, and with the N for a CartLine. Otherwise it also has the last sale that each key remembers of each cart, with Stock
-// set and its Recovery in N. Either kind of list has a LostItem for each record that is Lost.
+// set and its Recovery in N. Either kind of list has a LostItem for each record that
+// ShowsLostWrites. A list of lines whose ID is ListsAwaited also has an AwaitedItem for each record that a mend must await.
 //
 // A CartPeek with an ID reads that cart's line on the request's key, and N is such a SoldAt, or zero. Otherwise it reads
 // what the request's cart says of the key in Value, and with an N it is Unsettled only if it still owes that sale.
@@ -45,7 +48,32 @@ func DecodeCursor(data string) (Cursor, error) {
 func LostItem(cart string) command.Item { return command.Item{Key: cart, Value: cart, Shortfall: 1} }
 
 // IsLostItem reports whether LostItem made an item.
-func IsLostItem(it *command.Item) bool { return it.Shortfall != 0 }
+func IsLostItem(it *command.Item) bool { return it.Shortfall == 1 }
+
+// ListsAwaited is the ID of a CartList that asks for AwaitedItems. An earlier release ignores it.
+const ListsAwaited = "awaited"
+
+// AwaitedItem returns the item of a CartList that names a record for which IsAwaitedByMend holds.
+func AwaitedItem(cart string) command.Item { return command.Item{Key: cart, Value: cart, Shortfall: 2} }
+
+// IsAwaitedItem reports whether AwaitedItem made an item.
+func IsAwaitedItem(it *command.Item) bool { return it.Shortfall == 2 }
+
+// IsAwaitedByMend reports whether the record may yet change a count, or turn out to be lost, without any further command.
+func (r *Record) IsAwaitedByMend() bool {
+	owesSale := slices.ContainsFunc(r.Items, func(it Item) bool { return it.Sell != 0 })
+	return !r.Settled() && (r.Checking || r.Adjustment || r.State.Ended() || owesSale)
+}
+
+// LateCopy returns one of the record's sales, as a CartList of one cart has it, for a mend to send again. The copy carries
+// the record's present doubt, so that a key which has made the same sale at another time does not make it again.
+func (r *Record) LateCopy(encoded string) (string, error) {
+	w, err := DecodeWrite(encoded)
+	if r.Doubt != (Doubt{}) {
+		w.Doubt, w.IsFirstSale, w.LostAfter = r.Doubt, false, 0
+	}
+	return string(w.Append(nil)), err
+}
 
 // Append encodes s.
 func (s LastSale) Append(b []byte) []byte { return wire.Uint(wire.Int(b, s.At), s.Recovery) }
@@ -90,6 +118,7 @@ type Glimpse struct {
 	// WrittenAt is the Time of a line that holds anything. An earlier release leaves it zero.
 	WrittenAt command.LogicalTime
 	// These are of a record. While it is settled and stays at one step, none of its lines may change.
+	// Asked about a sale, it is Unsettled if a key may rightly lack that: the record still owes it, or Disowns it.
 	// Of a line, Step is the logical time at which it was read.
 	Step      command.LogicalTime
 	Unsettled bool
@@ -127,7 +156,7 @@ func GlimpseOf(res *command.Result) Glimpse {
 func (r *Record) Glimpse(key string, soldAt command.LogicalTime) Glimpse {
 	g := Glimpse{Held: r.Held(key), Step: r.Step, Unsettled: !r.Settled()}
 	if i, found := r.find(key); soldAt != 0 {
-		g.Unsettled = g.Unsettled && found && r.WriteTo(i).SoldAt == soldAt
+		g.Unsettled = g.Unsettled && found && r.WriteTo(i).SoldAt == soldAt || r.Disowns(soldAt)
 	}
 	if r.LostAfter != 0 {
 		g.SoldAt = max(r.LostAfter, r.SoldAt)

@@ -97,6 +97,9 @@ func (w Write) Append(b []byte) []byte {
 		b = wire.Bool(wire.Bool(wire.Uint(wire.Int(b, w.Doubt.After), w.Doubt.Recovery), w.Checks), w.Adopts)
 		b = w.Doubt.appendFirst(b)
 	}
+	if w.Doubt.Own != "" {
+		b = wire.Bytes(b, w.Doubt.Own)
+	}
 	return b
 }
 
@@ -126,6 +129,9 @@ func DecodeWrite(data string) (Write, error) {
 		w.Doubt = Doubt{After: readTime(&in), Recovery: keyspace.Generation(in.Uint())}
 		w.Checks, w.Adopts = in.Bool(), in.Bool()
 		w.Doubt.readFirst(&in)
+	}
+	if in.More() {
+		w.Doubt.Own = OwnSales(in.Text())
 	}
 	return w, in.Err()
 }

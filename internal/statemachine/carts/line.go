@@ -146,8 +146,8 @@ type Shelf struct {
 
 // Take applies a write to the line and its row. The caller fills in the reply's Time.
 func (s *Shelf) Take(w Write) Reply {
-	hasLostSale := w.Doubt.lacks(s.LastSale())
-	if hasLostSale { // the cart is bound to end, so the line may as well be freed at once
+	isLost := w.Doubt.lacks(s.LastSale()) || s.followsOtherHistory(w)
+	if isLost { // the cart is bound to end, so the line may as well be freed at once
 		w.Hold, w.Checks = 0, false
 		if w.SoldAt > w.Doubt.earliest() {
 			w.Sell, w.SoldAt = 0, 0
@@ -158,7 +158,7 @@ func (s *Shelf) Take(w Write) Reply {
 	if s.IsEmbedded {
 		s.Row.Embedded += max(s.Line.Held, 0) - max(held, 0)
 	}
-	if hasLostSale {
+	if isLost {
 		reply.Code = command.Lost
 	}
 	if w.LostAfter != 0 {

@@ -83,9 +83,14 @@ func (r *Record) Take(n *Note, at Moment) {
 	for i := range r.Items {
 		r.Items[i].Heard = false
 	}
-	switch {
-	case isLost && r.State == command.CartOpen:
+	wasOpen := r.State == command.CartOpen
+	if isLost && at.Format >= formats.V12 {
+		r.endAsLost(at)
+	} else if isLost && wasOpen {
 		r.lose(at)
+	}
+	switch {
+	case isLost && wasOpen:
 	case r.Plan != "" && len(n.Refusals) > 0:
 		r.takeShortfalls(n, at)
 	case r.changing() && len(n.Refusals) > 0:

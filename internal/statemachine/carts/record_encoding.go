@@ -49,6 +49,7 @@ const (
 	mayLackVersion
 	lacksVersion
 	hasFirstDoubt
+	hasOwnSales // from format 12
 )
 
 func flagIf(condition bool, flag byte) byte {
@@ -64,9 +65,13 @@ func (r *Record) appendDoubt(b []byte) []byte {
 	}
 	d := r.Doubt
 	flags := hasRecovery | flagIf(r.Checking, isChecking) | flagIf(r.Lost, isLost) | flagIf(d.FirstAfter != 0, hasFirstDoubt) |
-		flagIf(r.MayLackVersion, mayLackVersion) | flagIf(r.LacksVersion, lacksVersion)
+		flagIf(r.MayLackVersion, mayLackVersion) | flagIf(r.LacksVersion, lacksVersion) |
+		flagIf(d.Own != "", hasOwnSales)
 	if b = wire.Uint(append(wire.Int(b, d.After), flags), d.Recovery); d.FirstAfter != 0 {
 		b = d.appendFirst(b)
+	}
+	if d.Own != "" {
+		b = wire.Bytes(b, d.Own)
 	}
 	return b
 }
@@ -87,6 +92,9 @@ func (r *Record) readDoubt(in *wire.Reader) {
 	}
 	if r.Doubt = (Doubt{After: after, Recovery: keyspace.Generation(in.Uint())}); flags&hasFirstDoubt != 0 {
 		r.Doubt.readFirst(in)
+	}
+	if flags&hasOwnSales != 0 {
+		r.Doubt.Own = OwnSales(in.Text())
 	}
 	r.MayLackVersion, r.LacksVersion = flags&mayLackVersion != 0, flags&lacksVersion != 0
 	r.Checking, r.Lost = flags&isChecking != 0, flags&isLost != 0

@@ -14,15 +14,15 @@ import (
 // have forgotten an id that was stored after that, which takes at least the id window.
 type Gap struct {
 	keyspace.Span
-	// Logical and Clock are those of that state.
+	// Logical is the time after which that state may lack writes, and Clock is its clock.
 	Logical command.LogicalTime
 	Clock   time.Duration
 }
 
-// AddGap notes that the range may have had writes which this state lacks. Format 9 notes nothing.
-func (m *Meta) AddGap() {
+// AddGap notes that the range may have had writes after a logical time which this state lacks. Format 9 notes nothing.
+func (m *Meta) AddGap(after command.LogicalTime) {
 	if m.Format >= formats.V10 && !m.Range.IsDirectory() {
-		m.Gaps = JoinGaps(m.Gaps, []Gap{{m.Range.Span, max(m.Logical, 1), m.Clock}})
+		m.Gaps = JoinGaps(m.Gaps, []Gap{{m.Range.Span, max(after, 1), m.Clock}})
 	}
 }
 

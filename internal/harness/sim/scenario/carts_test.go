@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
@@ -16,6 +17,7 @@ func init() {
 	verbs["cart"], verbs["stock"], verbs["gauges"] = (*story).cart, (*story).stock, (*story).gauges
 	verbs["mark-step"] = (*story).markStep
 	verbs["late-write"], verbs["late-note"] = (*story).lateWrite, (*story).lateNote
+	verbs["await-mend"] = (*story).awaitMend
 	verbs["audit-carts"], verbs["many-carts"] = (*story).auditCarts, (*story).manyCarts
 }
 
@@ -164,6 +166,27 @@ func (s *story) lateNote(l line) string {
 	return describe(s.ask(l.cartName(), command.Command{Op: command.CartNote, Value: string(note.Append(nil))}))
 }
 
+func describeDifference(d cartaudit.Difference) string {
+	unsetFlags := strings.NewReplacer(" Unsold:false", "", " LostSale:false", "", " Ahead:false", "", " WasBusy:false", "")
+	return unsetFlags.Replace(fmt.Sprintf("\n%+v", d))
+}
+
+// awaitMend waits until the cluster has mended its carts by itself, and shows the lines that it has found to differ.
+func (s *story) awaitMend(line) (text string) {
+	s.Require("the mend ends", limit, func() bool {
+		leader, _ := s.Leader(keyspace.DirectoryRange)
+		if leader == nil || leader.Member().Directory.RecoveryIsUnfinished() {
+			return false
+		}
+		text = "mended"
+		for _, d := range cartaudit.DecodeReport(leader.Member().Directory.MendReport()).Differences {
+			text += describeDifference(d)
+		}
+		return true
+	})
+	return text
+}
+
 func (s *story) auditCarts(l line) string {
 	var text string
 	var differences []cartaudit.Difference
@@ -177,8 +200,7 @@ func (s *story) auditCarts(l line) string {
 				mayLack = append(mayLack, f.MayLackSalesSince)
 			}
 			for _, d := range f.Differences {
-				shown := strings.NewReplacer(" Unsold:false", "", " LostSale:false", "", " Ahead:false", "").Replace(fmt.Sprintf("\n%+v", d))
-				text, differences = text+shown, append(differences, d)
+				text, differences = text+describeDifference(d), append(differences, d)
 			}
 			for _, loss := range f.Losses {
 				text += fmt.Sprintf("\nlost: %+v", loss)

@@ -1,0 +1,93 @@
+package carts
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// This file is for a record that took steps in its log's tail, which is the part that a recovery applies without knowing
+// it to be committed.
+//
+// The tail may hold acknowledged writes, so it cannot be dropped. It may instead be a fork, which the lost majority has
+// replaced by other writes, so it cannot be trusted. The record's doubt therefore begins where the tail begins, even
+// if the cart has ended since. The record keeps the tail's sales as its own, and its check puts the last of them to the keys:
+//
+//   - A key that lists the sale has made it, so the sale was committed.
+//   - A key that still holds the units, and has taken no later write, makes the sale now.
+//   - Any other key has followed another history of the cart, and says Lost.
+//
+// Invariant: no key counts a sale of the tail as made unless it lists that sale, or its cart is lost.
+
+// OwnSales names sales after a Doubt's After that its record has not lost, though they lack its present label.
+// It is a string so that a Doubt can be compared. Only format 12 has any.
+type OwnSales string
+
+// with adds all the sales that have a label, up to some time. With the label zero, it adds the one sale of that time.
+func (o OwnSales) with(label keyspace.Generation, at command.LogicalTime) OwnSales {
+	return OwnSales(wire.Int(wire.Uint([]byte(o), label), at))
+}
+
+func (o OwnSales) all() iter.Seq2[keyspace.Generation, command.LogicalTime] {
+	return func(yield func(keyspace.Generation, command.LogicalTime) bool) {
+		for in := wire.ReadString(string(o)); in.More() && in.Err() == nil; {
+			if !yield(keyspace.Generation(in.Uint()), readTime(&in)) {
+				return
+			}
+		}
+	}
+}
+
+func (o OwnSales) has(sale LastSale) bool {
+	for label, at := range o.all() {
+		if label == 0 && sale.At == at || label != 0 && sale.Recovery == label && sale.At <= at {
+			return true
+		}
+	}
+	return false
+}
+
+// DistrustTail is Distrust for a record whose last step lies in the tail, which begins after d.After.
+// sales has the times of the sales that the record decided there. The caller must leave any check to the driver.
+func (r *Record) DistrustTail(d Doubt, sales []command.LogicalTime, at Moment) {
+	r.MayLackVersion = r.MayLackVersion || r.State == command.CartOpen
+	r.addDoubt(d, at.Format)
+	r.Step = at.Time
+	for i := range r.Items {
+		r.Items[i].Heard = false
+	}
+	if at.Format >= formats.V12 {
+		for _, soldAt := range sales {
+			r.Doubt.Own = r.Doubt.Own.with(0, soldAt)
+		}
+	}
+	switch isOfFormat11 := at.Format < formats.V12; {
+	case r.Embedded: // its keys have forked with it; the mend asks whether any other key has a sale that it lacks
+	case isOfFormat11 && len(sales) > 0: // its writes cannot say that a sale is of the tail
+		r.Lost = true
+		r.endAsLost(at)
+	case isOfFormat11 && r.State.Ended(): // it cannot be Checking, but the writes that it owes carry its doubt
+	default:
+		r.beginCheck(at)
+	}
+}
+
+// Disowns reports whether the cart is lost, and decided a sale that may never have been committed.
+// No key is to make such a sale any more.
+func (r *Record) Disowns(soldAt command.LogicalTime) bool {
+	return r.Lost && soldAt > r.Doubt.latest()
+}
+
+// followsOtherHistory reports whether a check puts a sale of the tail to a key that can neither show nor make it.
+func (s *Shelf) followsOtherHistory(w Write) bool {
+	isOfTail := w.Checks && w.Sell != 0 && w.Doubt.Own.has(LastSale{At: w.SoldAt})
+	if !isOfTail || slices.ContainsFunc(s.Sales, func(made Sale) bool { return made.At == w.SoldAt }) {
+		return false
+	}
+	lacksUnits := grows(s.Line.Held, w.Hold+w.Sell)
+	return s.lastWrite() >= w.SoldAt || lacksUnits && s.lastWrite() > w.Doubt.latest()
+}
