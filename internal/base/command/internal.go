@@ -24,7 +24,7 @@ const (
 	CartLine    Op = 80 // a record's write to one of its lines, whose key is the request's
 	CartNote    Op = 81 // the lines' replies, for the record
 	CartTend    Op = 82 // has the record expire if it is due, and go on with whatever it owes
-	CartMend    Op = 83 // has the record write one line again
+	CartMend    Op = 83 // has the record write one line again; N, if known, is the time of that line
 	StockSettle Op = 84 // stores a row without the holds that have expired
 )
 

@@ -34,6 +34,8 @@ type Difference struct {
 	Ahead bool
 	// WasBusy says that the record was at work, so that the line may only have awaited a write.
 	WasBusy bool
+	// WrittenAt is the time of a line that holds units for a record at rest, or zero.
+	WrittenAt command.LogicalTime
 }
 
 // Loss is a cart that a person must look at, since no mend can make its record and its keys agree on what was sold.
@@ -125,7 +127,7 @@ func (p *page) listSales(d Difference, from string, sales []command.Item) {
 // The record's own write comes last, and leaves the line holding what it should.
 func (p *page) mend(d Difference, sales []command.Item) {
 	if len(sales) == 0 {
-		mend := one(d.Cart, command.Command{Op: command.CartMend, Value: d.Key})
+		mend := one(d.Cart, command.Command{Op: command.CartMend, Value: d.Key, N: int64(d.WrittenAt)})
 		p.send([]command.Request{mend}, func([]command.Result) { p.done(Findings{}, nil) })
 		return
 	}
@@ -288,6 +290,7 @@ func (p *page) conclude() {
 			if s.busy {
 				p.found.Unclear = append(p.found.Unclear, found)
 			} else {
+				found.WrittenAt = s.line.WrittenAt
 				p.found.Differences = append(p.found.Differences, found)
 			}
 		}

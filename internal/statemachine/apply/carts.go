@@ -272,7 +272,7 @@ func (m *Machine) writeInternal(call *command.Call) error {
 	}
 	now := &m.carts.local.Now
 	if m.carts.isFollowed = true; c.Op == command.CartMend {
-		m.loseIfForgotten(call.Key, r)
+		m.loseIfForgotten(call.Key, r, command.LogicalTime(c.N))
 		r.StoreLines(m.moment(call.Key)) // before any step, which would take the lines for embedded until the request ends
 	}
 	switch m.beginSteps(call.Key, nil); c.Op {
@@ -289,10 +289,12 @@ func (m *Machine) writeInternal(call *command.Call) error {
 	return m.storeCart(call.Key, nil)
 }
 
-// loseIfForgotten is for a mend of a cart that is unknown to a range which has lost nothing. A recovery has set one of its
-// keys back to before the cart's end, and the record has been forgotten since. Nobody can tell whether that key has sold.
-func (m *Machine) loseIfForgotten(name string, r *carts.Record) {
-	if r.State == command.NoCart && r.Doubt == (carts.Doubt{}) && m.meta.Format >= formats.V12 {
+// loseIfForgotten is for the mend of a line that was written at some time. If the range has lost nothing up to then and
+// yet has no record, then the cart has ended and been forgotten. A recovery has set the key back to before that ending,
+// and nobody can tell any more whether the key has sold.
+func (m *Machine) loseIfForgotten(name string, r *carts.Record, writtenAt command.LogicalTime) {
+	hadRecord := writtenAt != 0 && (r.Doubt == carts.Doubt{} || writtenAt <= r.Doubt.After)
+	if r.State == command.NoCart && hadRecord && m.meta.Format >= formats.V12 {
 		r.Lose(carts.Doubt{After: m.meta.Logical, Recovery: keyspace.GenerationOf(m.meta.Range.Epoch)}, m.moment(name))
 	}
 }

@@ -142,9 +142,13 @@ func (m *Machine) distrustTail(tail *tailLedger, pieces []Piece, earlierGaps []s
 			continue
 		}
 		m.meta.Logical++
-		m.carts.local.Now = m.moment(name)
+		if m.carts.local.Now = m.moment(name); r.Embedded {
+			m.beginSteps(name, nil)
+		}
 		sales := slices.DeleteFunc(tail.sales[name], func(at command.LogicalTime) bool { return at <= tail.after })
-		r.DistrustTail(doubt, sales, m.carts.local.Now)
+		if r.DistrustTail(doubt, sales, m.carts.local.Now); r.Embedded {
+			m.advance()
+		}
 		if err := m.storeCart(name, nil); err != nil {
 			return err
 		}

@@ -52,7 +52,8 @@ func (o OwnSales) has(sale LastSale) bool {
 }
 
 // DistrustTail is Distrust for a record whose last step lies in the tail, which begins after d.After.
-// sales has the times of the sales that the record decided there. The caller must leave any check to the driver.
+// sales has the times of the sales that the record decided there. Any step that it begins is for the driver,
+// unless the record is Embedded, since a recovery may be about to part the record from its local keys.
 func (r *Record) DistrustTail(d Doubt, sales []command.LogicalTime, at Moment) {
 	r.MayLackVersion = r.MayLackVersion || r.State == command.CartOpen
 	r.addDoubt(d, at.Format)
@@ -66,10 +67,11 @@ func (r *Record) DistrustTail(d Doubt, sales []command.LogicalTime, at Moment) {
 		}
 	}
 	switch isOfFormat11 := at.Format < formats.V12; {
-	case r.Embedded: // its keys have forked with it; the mend asks whether any other key has a sale that it lacks
+	case r.Embedded && r.State == command.CartCommitted: // the mend asks whether any other key has a sale that it lacks
 	case isOfFormat11 && len(sales) > 0: // its writes cannot say that a sale is of the tail
 		r.Lost = true
 		r.endAsLost(at)
+	case r.Embedded: // its keys have forked with it
 	case isOfFormat11 && r.State.Ended(): // it cannot be Checking, but the writes that it owes carry its doubt
 	default:
 		r.beginCheck(at)

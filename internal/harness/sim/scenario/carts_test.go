@@ -167,8 +167,9 @@ func (s *story) lateNote(l line) string {
 }
 
 func describeDifference(d cartaudit.Difference) string {
-	unsetFlags := strings.NewReplacer(" Unsold:false", "", " LostSale:false", "", " Ahead:false", "", " WasBusy:false", "")
-	return unsetFlags.Replace(fmt.Sprintf("\n%+v", d))
+	d.WrittenAt = 0
+	unset := strings.NewReplacer(" Unsold:false", "", " LostSale:false", "", " Ahead:false", "", " WasBusy:false", "", " WrittenAt:0", "")
+	return unset.Replace(fmt.Sprintf("\n%+v", d))
 }
 
 // awaitMend waits until the cluster has mended its carts by itself, and shows the lines that it has found to differ.
