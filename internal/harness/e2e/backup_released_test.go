@@ -11,7 +11,7 @@ import (
 
 func TestTheBackupsOfEarlierReleasesAreRestored(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"backup-format9", "backup-format10"} {
+	for _, name := range []string{"backup-format9", "backup-format10", "backup-format11"} {
 		t.Run(name, func(t *testing.T) { restoreReleasedBackup(t, "testdata/"+name+".tar.gz") })
 	}
 }

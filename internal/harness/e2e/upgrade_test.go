@@ -45,7 +45,7 @@ func oldFolders(t *testing.T, name string) devcluster.Config {
 }
 
 // stoppedClusters has the format at which each of those archives opens, which is 9 for folders of format 8.
-var stoppedClusters = map[string]int{"stopped": 9, "stopped-format9": 9, "stopped-format10": 10}
+var stoppedClusters = map[string]int{"stopped": 9, "stopped-format9": 9, "stopped-format10": 10, "stopped-format11": 11}
 
 func (c *cluster) file(name string) string {
 	text, err := os.ReadFile(filepath.Join(c.Dir(), name))
@@ -94,9 +94,13 @@ func (c *cluster) requireOldCarts() {
 		STOCK.GET z/tea                               -> [104 0]`)
 }
 
-// requireOldStore goes on from use_a_store in make_folders.py, in a finalized cluster. The earlier release stored the
-// lines of those carts apart, as this one does only for carts across ranges.
-func (c *cluster) requireOldStore() {
+// requireOldStore goes on from use_a_store in make_folders.py, in a finalized cluster. Before format 11 a release
+// stored the lines of those carts apart, as this one does only for carts across ranges.
+func (c *cluster) requireOldStore(format int) {
+	mine := "s1/mine"
+	if format < formats.V11.Number() {
+		mine = "s1/cup#hold=mine"
+	}
 	c.verb("rule set s1/ --together").prints()
 	c.verb("status --wait 1m").prints()
 	c.script(`
@@ -110,7 +114,7 @@ func (c *cluster) requireOldStore() {
 		CART.EXTEND s1/changed 172800000                     -> OK
 		CART.COMMIT s1/changed 4                             -> OK
 		CART.RESERVE s1/cup#hold=new 1 86400000 s1/cup 1     -> ERR
-		CART.COMMIT s1/cup#hold=mine 1                       -> OK
+		CART.COMMIT ` + mine + ` 1                           -> OK
 		STOCK.MGET s1/cup s1/pot                             -> [[13 0] [14 0]]`)
 	c.verb("undo --yes").prints("Reversed 1 key")
 	c.script("STOCK.GET s1/lid -> [0 0]")
@@ -172,7 +176,7 @@ func TestAnOlderClusterThatWasStoppedOpensWhole(t *testing.T) {
 			c.script("STOCK.GET imported/007 -> [15 0]")
 			if folders != "stopped" {
 				c.requireOldCarts()
-				c.requireOldStore()
+				c.requireOldStore(format)
 			}
 			c.verify()
 		})
@@ -200,7 +204,7 @@ func TestTheTokensOfAnOlderClusterAreKeptAndStayRevoked(t *testing.T) {
 // Each kind of write to a cart had been accepted, and was waiting for a key whose range had no majority.
 func TestTheCartsThatAnOlderClusterHadUnderWayAreFinished(t *testing.T) {
 	t.Parallel()
-	for _, folders := range []string{"under-way-format9", "under-way-format10"} {
+	for _, folders := range []string{"under-way-format9", "under-way-format10", "under-way-format11"} {
 		t.Run(folders, func(t *testing.T) {
 			c := start(t, oldFolders(t, folders))
 			c.finalize()
@@ -222,6 +226,7 @@ func TestAnOlderClusterThatWasKilledOpensWholeThoughItsNodesAreKilledAgainAsThey
 	}{
 		{"killed", 9, 0}, {"killed", 9, 8},
 		{"killed-format9", 9, 8}, {"killed-format10", 10, 0}, {"killed-format10", 10, 8},
+		{"killed-format11", 11, 0}, {"killed-format11", 11, 8},
 	} {
 		t.Run(fmt.Sprint(run.folders, "-", run.kills), func(t *testing.T) {
 			launched := devtest.Launch(t, oldFolders(t, run.folders))

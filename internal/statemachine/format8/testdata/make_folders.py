@@ -26,6 +26,9 @@ import urllib.request
 from functools import partial
 
 LARCH = os.path.abspath(sys.argv[1])
+FORMAT = int(sys.argv[2]) if len(sys.argv) > 2 else 8
+if FORMAT >= 11:
+    os.environ["LARCH_PLAIN_COUNTERS"] = "true"  # for the shoppers' INCR
 HOUR, DAY = 3_600_000, 86_400_000
 ROWS = "".join(f"imported/{i:03},{i + 10}\n" for i in range(50))
 
@@ -214,14 +217,15 @@ def use_a_store(c: Cluster) -> None:
     """Leaves the store s1/, whose carts lie in one range with their keys, a cursor for it, and an import to undo."""
     (c.dir / "cursor").write_text(c.larch("feed", "start", "s1/", "s10"))
     till = Shopper(c, 98, ())
+    mine = "s1/cup#hold=mine" if FORMAT < 11 else "s1/mine"  # Go's ReserveCart made such names, which format 11 refuses
     till.expect("20", "STOCK.ADD s1/cup 20 first", "STOCK.ADD s1/pot 20 first")
     till.expect("OK", f"CART.RESERVE s1/changed 1 {DAY} s1/cup 1", f"CART.RESERVE s1/changed 2 {DAY} s1/cup 2 s1/pot 1",
-                f"CART.RESERVE s1/cup#hold=mine 1 {DAY} s1/cup 4 s1/pot 4",  # a name such as Go's ReserveCart made
+                f"CART.RESERVE {mine} 1 {DAY} s1/cup 4 s1/pot 4",
                 f"CART.RESERVE s1/sold 1 {DAY} s1/cup 3 s1/pot 3", "CART.COMMIT s1/sold 1 s1/cup 3",
                 "CART.RESERVE s1/brief 1 500 s1/pot 5")
     till.expect("INSUFFICIENT", f"CART.RESERVE s1/changed 3 {DAY} s1/cup 99")
     (c.dir / "mistake.csv").write_text("s1/lid,7\n")
-    c.larch("import", "mistake.csv")
+    c.larch("import", "mistake.csv", *["--create"] * (FORMAT >= 11))
 
 
 def under_way(name: str) -> None:
@@ -285,11 +289,11 @@ def killed(name: str = "killed", has_carts: bool = False) -> None:
     c.archive([a for s in shoppers for a in s.answers()])
 
 
-if len(sys.argv) > 2:
+if FORMAT > 8:
     makers = {"stopped": partial(stopped, has_carts=True), "killed": partial(killed, has_carts=True),
               "under-way": under_way}
     for kind in sys.argv[3:] or makers:
-        makers[kind](f"{kind}-format{sys.argv[2]}")
+        makers[kind](f"{kind}-format{FORMAT}")
 else:
     stopped()
     killed()
