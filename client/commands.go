@@ -87,9 +87,10 @@ func (c *Client) StockSetForced(ctx context.Context, key string, count int64, id
 	return err
 }
 
-// StockSetIf is StockSet, refused with ErrMismatch unless onHand is the present count.
-func (c *Client) StockSetIf(ctx context.Context, key string, count int64, id string, onHand int64) error {
-	_, err := c.Do(ctx, StockSetIf(key, count, id, onHand))
+// StockSetIf is StockSet, refused with ErrMismatch unless expected is the count on hand less the shortfall, which
+// may be negative. The error's text has that count.
+func (c *Client) StockSetIf(ctx context.Context, key string, count int64, id string, expected int64) error {
+	_, err := c.Do(ctx, StockSetIf(key, count, id, expected))
 	return err
 }
 

@@ -39,10 +39,10 @@ func StockLoad(counts []Count, id string) Op {
 	return op
 }
 
-// StockLoadIf is a StockLoad that refuses each key whose count on hand is not the one given.
-func StockLoadIf(counts []Count, id string, onHand int64) Op {
+// StockLoadIf is a StockLoad that refuses each key whose count on hand, less its shortfall, is not the one expected.
+func StockLoadIf(counts []Count, id string, expected int64) Op {
 	op := StockLoad(counts, id)
-	op.command.If, op.command.M = command.IfEqual, onHand
+	op.command.If, op.command.M = command.IfEqual, expected
 	return op
 }
 

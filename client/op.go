@@ -115,9 +115,9 @@ func StockSet(key string, count int64, id string) Op {
 }
 
 // StockSetIf fills nothing.
-func StockSetIf(key string, count int64, id string, onHand int64) Op {
+func StockSetIf(key string, count int64, id string, expected int64) Op {
 	op := StockSet(key, count, id)
-	op.command.If, op.command.M = command.IfEqual, onHand
+	op.command.If, op.command.M = command.IfEqual, expected
 	return op
 }
 

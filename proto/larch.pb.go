@@ -1882,7 +1882,7 @@ type StockSetRequest struct {
 	// Required, so that a count which was forgotten is not taken for zero.
 	Count *int64 `protobuf:"varint,2,opt,name=count,proto3,oneof" json:"count,omitempty"`
 	Id    []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	// If present, the stock-take is refused with MISMATCH unless this many are on hand.
+	// If present, the stock-take is refused with MISMATCH unless this is on_hand less the shortfall. It may be negative.
 	IfOnHand *int64 `protobuf:"varint,4,opt,name=if_on_hand,json=ifOnHand,proto3,oneof" json:"if_on_hand,omitempty"`
 	// Accept a count below what is held. The difference becomes the shortfall.
 	Force         bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`

@@ -159,7 +159,7 @@ type stockSetCmd struct {
 	Count int64 `arg:"" help:"How many are on hand."`
 	idArg
 	forceFlag
-	IfEq *int64 `help:"Only if the count on hand is this." placeholder:"N"`
+	IfEq *int64 `help:"Only if the count on hand, less the shortfall, is this. Write a negative one as --if-eq=-2." placeholder:"N"`
 }
 
 func (c *stockSetCmd) Run(ctx context.Context) error {

@@ -61,7 +61,7 @@ const (
 
 	// A refusal of these with Insufficient has N (available).
 	StockAdd Op = 32 // ID, N (delta), Force, If, M (see IfNotRecounted) → N (on hand)
-	StockSet Op = 33 // ID, N (count), If, M (expected on hand), Force
+	StockSet Op = 33 // ID, N (count), If, M (expected count), Force → with Mismatch, N (count found less M, or zero)
 	Reserve  Op = 34 // ID (hold), N (quantity), M (ttl in ms) → N (available)
 	Commit   Op = 35 // ID (hold)
 	Release  Op = 36 // ID (hold)

@@ -35,6 +35,8 @@ func (res *Result) Explain(c *Command) string {
 		return fmt.Sprintf("%d available, and some more are held; end the holds first", res.N)
 	case res.Code == Insufficient:
 		return fmt.Sprintf("%d available", res.N)
+	case res.Code == Mismatch && c.Op == StockSet && res.N != 0: // a range says the count from format 12
+		return fmt.Sprintf("the count is %d, which is on hand less the shortfall; read it and count again", c.M+res.N)
 	case res.Code == Conflict && res.Found && c.Op.OnHold():
 		return "this is a line of a cart, which only the commands on that cart can end or extend"
 	case c.Op == StockAdjust:

@@ -77,8 +77,8 @@ type run struct {
 	admin   *adminclient.Client
 	clients []*client.Client
 	watcher *watcher
-	// format10 and format11 say that the run has founded the cluster, in that format or a later one.
-	format10, format11 bool
+	// These say that the run has founded the cluster, in that format or a later one.
+	format10, format11, format12 bool
 
 	earlier *inventory      // what earlier rounds left behind
 	shops   []*traffic.Shop // that have yet to be judged
@@ -139,6 +139,7 @@ func (r *run) open(ctx context.Context, abort context.CancelCauseFunc) (err erro
 			return err
 		}
 		r.format10, r.format11 = status.Format >= formats.V10.Number(), status.Format >= formats.V11.Number()
+		r.format12 = status.Format >= formats.V12.Number()
 	}
 	var options []client.Option
 	if r.Cluster != 0 {
@@ -178,7 +179,7 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	cfg := traffic.Config{
 		Prefix: prefix, Seed: r.random.Uint64(), Rate: r.Rate, IDWindow: r.IDWindow, Began: r.ledger.began,
 		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token,
-		Format10: r.format10, Format11: r.format11,
+		Format10: r.format10, Format11: r.format11, Format12: r.format12,
 		PlainCounters: r.lab != nil,
 	}
 	shopPrefix := "chaos/carts/" + prefix // where no scan of the other keys reaches

@@ -33,6 +33,8 @@ type Op struct {
 	Pipeline uint64
 	// Format10 says that no range that can have served the attempt was of an earlier format.
 	Format10 bool
+	// BeforeFormat12 says that a range of an earlier format may have served the attempt.
+	BeforeFormat12 bool
 }
 
 // LoadOps records an attempt at a StockLoad as what it promises to be: a stock-take,

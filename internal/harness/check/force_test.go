@@ -7,6 +7,7 @@ import (
 )
 
 func (o Op) forced() Op           { o.Command.Force = true; return o }
+func (o Op) ofFormat11() Op       { o.BeforeFormat12 = true; return o }
 func (o Op) short(units int64) Op { o.Result.Shortfall = units; return o }
 
 func status(id string, is command.IDStatus) Op {
@@ -22,8 +23,10 @@ func TestShortfallsAndEndings(t *testing.T) {
 	honest := map[string][]Op{
 		"a release pays":            {ten, hold, till, counts(3, 3).short(2), release("h"), counts(1, 0)},
 		"an unseen expiry pays":     {ten, hold, till, add("b", 1, 2).during(600, 601)},
-		"an expiry makes a match":   {ten, hold, till, takeIf(1)},
-		"an expiry spoils a match":  {ten, hold, till, takeIf(3).refused(command.Mismatch)},
+		"an expiry makes a match":   {ten, hold, till, takeIf(1).ofFormat11()},
+		"an expiry spoils a match":  {ten, hold, till, takeIf(3).ofFormat11().refused(command.Mismatch)},
+		"a guard sees a sale":       {ten, hold, till, takeIf(3).during(8, 9).refused(command.Mismatch)},
+		"an old guard misses it":    {ten, hold, till, takeIf(3).ofFormat11()},
 		"a scan hides a shortfall":  {ten, hold, till, scan(5, command.Item{Key: "k", Stock: true, N: 3, M: 3})},
 		"a repeat gets the ending":  {ten, hold, release("h"), hold.refused(command.Released)},
 		"so does Larch's own retry": {ten, hold.refused(command.Expired).during(5, 600)},
@@ -34,6 +37,8 @@ func TestShortfallsAndEndings(t *testing.T) {
 	}
 	doctored := map[string][]Op{
 		"a forced sale is refused":    {ten, hold, till.refused(command.Insufficient)},
+		"a guard misses a sale":       {ten, hold, till, takeIf(3)},
+		"a guard refuses its count":   {ten, hold, till, takeIf(1).refused(command.Mismatch)},
 		"a shortfall is forgiven":     {ten, hold, till, release("h"), counts(3, 0)},
 		"a shortfall is not shown":    {ten, hold, till, counts(3, 3)},
 		"a reserve under a shortfall": {add("t", -1, 0).forced(), add("a", 1, 0), reserve("h", 1, 500, 0)},

@@ -263,7 +263,7 @@ func heldToBeGranted(s *state, e *event) int64 {
 // heldToShow is the most that can be held in s if a write is to see the count on hand that it did.
 // Under a shortfall that count falls with each expiry.
 func heldToShow(s *state, e *event) int64 {
-	conditional := e.Command.Op == command.StockSet && e.Command.If == command.IfEqual
+	conditional := e.mayGuardOnHand()
 	switch {
 	case e.Command.Op == command.StockAdd && !e.unsure && e.Result.Code == command.OK:
 		return e.Result.N

@@ -114,7 +114,10 @@ func applyStockWrite(s state, e *event, may outcome) {
 	case c.Op == command.Release:
 		applyRelease(s, e, id, may)
 	case id.phase == unused:
-		applyFirst(s, e, id, may)
+		applyFirst(s, e, id, s.count, may)
+		if e.mayGuardOnHand() && s.shortfall() > 0 {
+			applyFirst(s, e, id, s.onHand(), may)
+		}
 	default:
 		may(s, id.answer(c)) // whatever the key holds by now
 	}
@@ -146,14 +149,14 @@ func (id memory) status() command.IDStatus {
 	}[id.phase]
 }
 
-// applyFirst runs an ADD, SET, DEL or RESERVE with a new id, and remembers its answer.
-func applyFirst(s state, e *event, id memory, may outcome) {
+// applyFirst runs an ADD, SET, DEL or RESERVE with a new id, and remembers its answer. An IFEQ compares guardedCount.
+func applyFirst(s state, e *event, id memory, guardedCount int64, may outcome) {
 	c := &e.Command
 	id.first, id.settled, id.phase = e, e.Call, counted
 	if c.Op == command.Reserve {
 		id.phase = refused
 	}
-	refusals := s.refusals(c)
+	refusals := s.refusals(c, guardedCount)
 	for _, code := range refusals {
 		next := s
 		id.code = code
@@ -181,8 +184,13 @@ func applyFirst(s state, e *event, id memory, may outcome) {
 	may(s, command.Result{N: id.n})
 }
 
+// mayGuardOnHand reports whether e is a stock-take whose IFEQ may have ignored the shortfall, as before format 12.
+func (e *event) mayGuardOnHand() bool {
+	return e.BeforeFormat12 && e.Command.Op == command.StockSet && e.Command.If == command.IfEqual
+}
+
 // refusals lists the reasons to refuse an ADD, SET, DEL or RESERVE. Any one of them may be given.
-func (s *state) refusals(c *command.Command) (codes []command.Code) {
+func (s *state) refusals(c *command.Command, guardedCount int64) (codes []command.Code) {
 	switch {
 	case s.kind == plain:
 		return []command.Code{command.WrongType}
@@ -196,7 +204,7 @@ func (s *state) refusals(c *command.Command) (codes []command.Code) {
 		c.Op == command.Reserve && c.N > s.count-s.held:
 		codes = append(codes, command.Insufficient)
 	}
-	if c.Op == command.StockSet && c.If == command.IfEqual && c.M != s.onHand() {
+	if c.Op == command.StockSet && c.If == command.IfEqual && c.M != guardedCount {
 		codes = append(codes, command.Mismatch)
 	}
 	return codes

@@ -49,7 +49,7 @@ func (c *cluster) startCheckedLoad(ranges int) *checkedLoad {
 		ports = append(ports, n.Resp)
 	}
 	load := &checkedLoad{t: c.t, client: larch, Round: traffic.Start(c.t.Context(), traffic.Config{
-		Prefix: "load/", Seed: 1, Rate: 500, IDWindow: 10 * time.Minute, Began: time.Now(),
+		Prefix: "load/", Seed: 1, Rate: 500, IDWindow: 10 * time.Minute, Began: time.Now(), Format12: true,
 		Clients: []*client.Client{larch}, Redis: func() []string { return ports },
 	})}
 	for i := range ranges {

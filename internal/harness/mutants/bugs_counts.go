@@ -8,6 +8,9 @@ var _ = register([]bug{
 	{name: "delivery-forgives-shortfall", edits: []edit{
 		{"statemachine/rules/rules.go", "(row.Count + c.N)", "(row.OnHand()+c.N)"},
 	}},
+	{name: "guard-misses-forced-sale", unit: "statemachine/rules", edits: []edit{
+		{"statemachine/rules/rules.go", "c.M != row.guardedCount(format)", "c.M != row.OnHand()"},
+	}},
 	{name: "repeat-hides-ending", edits: []edit{
 		{"statemachine/rules/rules.go", "case outcome.Fate == Released, outcome.Fate == Expired:", "case false:"},
 	}},

@@ -16,7 +16,8 @@ var _ = register([]bug{
 		{"storage/statedb/load.go", "r.trees[IDs].markArchive(s.longMergeBytes())", "_ = r"},
 	}},
 	{name: "old-entry-gets-new-answers", unit: "statemachine/format8", edits: []edit{
-		{"statemachine/format8/stock.go", "result := oldRules(c, row,", "result := rules.WriteStock(c, row,"},
+		{"statemachine/format8/stock.go", "result := oldRules(c, row,", "result := func(c *command.Command, r *rules.Row, o *rules.Outcome) command.Result {\n" +
+			"return rules.WriteStock(c, r, o, formats.V9) }(c, row,"},
 	}},
 	{name: "old-split-keeps-parents-indexes", unit: "statemachine/format8", edits: []edit{
 		{"statemachine/format8/state.go", "if inherited {", "if inherited && false {"},

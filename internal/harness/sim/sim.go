@@ -101,9 +101,9 @@ func newRun(seed uint64, trace io.Writer) *run {
 	w.Logf("seed %d: %+v", seed, r.plan)
 	r.Cluster = cluster.Bootstrap(w, r.plan.Config)
 	r.load = workload.New(r.Cluster, r.plan.keys)
+	r.load.BeganBeforeFormat12 = upgrades(seed) && !rehearses(seed)
 	if usesCarts(seed) {
 		r.shop = r.load.NewShop()
-		r.shop.KeepsToFormat10 = upgrades(seed) && !rehearses(seed)
 	}
 	if followsFeed(seed) {
 		r.feed = followFeed(r.Cluster)

@@ -42,7 +42,7 @@ func init() {
 		"STOCK.STATUS":  {usage: "key name", min: 2, max: 2, parse: keyAndID(command.StockStatus), render: renderStatus},
 		"STOCK.ADJUST":  {usage: "name key delta [key delta ...]", min: 3, max: many, parse: parseAdjust, render: renderOK},
 		"STOCK.ADD":     {usage: "key delta id [FORCE]", min: 3, max: 4, parse: parseStockAdd, render: renderNumber},
-		"STOCK.SET":     {usage: "key count id [IFEQ on_hand] [FORCE]", min: 3, max: 6, parse: parseStockSet, render: renderOK},
+		"STOCK.SET":     {usage: "key count id [IFEQ expected] [FORCE]", min: 3, max: 6, parse: parseStockSet, render: renderOK},
 		"STOCK.DEL":     {usage: "key id", min: 2, max: 2, parse: keyAndID(command.StockDel), render: renderOK},
 		"STOCK.RESERVE": {usage: "key hold qty ttl_ms", min: 4, max: 4, parse: parseReserve, render: renderNumber},
 		"STOCK.EXTEND":  {usage: "key hold ttl_ms", min: 3, max: 3, parse: parseExtend, render: renderOK},

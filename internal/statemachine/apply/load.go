@@ -77,7 +77,7 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 	for i := range rows {
 		r := &rows[i]
 		r.new, set.N = r.old, r.count
-		code := rules.WriteStock(&set, &r.new, new(rules.Outcome)).Code
+		code := rules.WriteStock(&set, &r.new, new(rules.Outcome), m.meta.Format).Code
 		r.confirmed = code == command.OK && r.new == r.old
 		if code == command.OK && r.new.Shortfall() > 0 {
 			code = command.ShortRow

@@ -3,6 +3,7 @@ package apply
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 )
@@ -194,4 +196,33 @@ func TestALoadCheckNamesMissingRowsAndTellsOfALoss(t *testing.T) {
 	if res := n.send(check).Results[0]; res.Held != 2 || res.Shortfall != 10 {
 		t.Errorf("after a loss in format 10: %+v", res)
 	}
+}
+
+func TestAGuardedStockTakeSeesASaleThatMovedOnlyTheShortfall(t *testing.T) {
+	n := newNode(t, 1<<20).switchedTo(formats.V11)
+	explain := func(id string, expected int64) string {
+		c := command.Command{Op: command.StockSet, ID: id, N: 3, If: command.IfEqual, M: expected}
+		res := n.send(n.request("k", c)).Results[0]
+		return res.Code.String() + " " + res.Explain(&c)
+	}
+	sell := func(id string) {
+		n.expect(n.request("k", command.Command{Op: command.StockAdd, ID: id, N: -5, Force: true}), "0")
+	}
+	require := func(got, want string) {
+		if t.Helper(); !strings.HasPrefix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	sell("a")
+	require(explain("early", -5), "MISMATCH the count is not")
+	require(explain("blind", 0), "OK") // as 377cd68f applies it
+	sell("b")
+
+	n.switchedTo(formats.V12)
+	require(explain("early", -5), "MISMATCH the count is not") // a repeat invents no count
+	require(explain("late", 0), "MISMATCH the count is -2,")
+	require(explain("far", math.MaxInt64), "MISMATCH the count is -2,")
+	require(explain("right", -2), "OK")
+	require(explain("late", 0), "MISMATCH the count is -2,")
+	n.expectReplayToAgree()
 }

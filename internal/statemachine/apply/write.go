@@ -264,7 +264,7 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row) (co
 		return m.addUnlessRecounted(key, *c, row, before.Outcome)
 	}
 	after := before
-	result := rules.WriteStock(c, row, &after.Outcome)
+	result := rules.WriteStock(c, row, &after.Outcome, m.meta.Format)
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
 		after.LastUntil(m.holdDeadline(c))

@@ -15,7 +15,7 @@ import (
 // oldRules is rules.WriteStock as it was.
 // The counts change as they do now, but two answers differ, and answers are stored.
 func oldRules(c *command.Command, row *rules.Row, outcome *rules.Outcome) command.Result {
-	result := rules.WriteStock(c, row, outcome)
+	result := rules.WriteStock(c, row, outcome, formats.V9)
 	reportsEnding := result.Code == command.Released || result.Code == command.Expired
 	switch {
 	case result.Code == command.Insufficient: // it did not say how many were available

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 )
 
 // Lines, single holds and forced changes meet on one row, with quantities at the edges of 64 bits. The true count is
@@ -23,7 +24,7 @@ func TestLinesHoldsAndForcedChangesAddUp(t *testing.T) {
 			n, line := edges[random.IntN(len(edges))], &lines[random.IntN(len(lines))]
 			signed, force, before := n*int64(1-2*random.IntN(2)), random.IntN(2) == 0, row
 			run := func(c command.Command, under *Outcome) bool {
-				return WriteStock(&c, &row, under).Code == command.OK
+				return WriteStock(&c, &row, under, formats.Latest).Code == command.OK
 			}
 			switch random.IntN(8) {
 			case 0, 1:

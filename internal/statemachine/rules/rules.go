@@ -186,7 +186,7 @@ func overflows(a, b int64) bool {
 
 // WriteStock carries out a stock command, given the Outcome under its id. If it
 // makes a hold or accepts an Extend, the caller must then set the hold's Deadline.
-func WriteStock(c *command.Command, row *Row, outcome *Outcome) command.Result {
+func WriteStock(c *command.Command, row *Row, outcome *Outcome, format formats.Version) command.Result {
 	unused := outcome.Op == 0
 	switch {
 	case unused && row.Kind == Plain && c.Op.OnHold(): // like NoHold, it leaves the name to a reserve
@@ -198,7 +198,7 @@ func WriteStock(c *command.Command, row *Row, outcome *Outcome) command.Result {
 	case c.Op.OnHold():
 		return command.Result{Code: end(c.Op, row, outcome)}
 	case unused:
-		*outcome = first(c, row)
+		*outcome = first(c, row, format)
 	case outcome.Op == command.Release && c.Op == command.Reserve:
 		return command.Result{Code: command.Released}
 	case !outcome.isOf(c):
@@ -211,11 +211,13 @@ func WriteStock(c *command.Command, row *Row, outcome *Outcome) command.Result {
 
 // first carries out an add, a stock-take, a delete or a reserve whose id is new. Refusals
 // get an Outcome too, or a delayed copy could succeed after its caller was told no.
-func first(c *command.Command, row *Row) Outcome {
-	r := Outcome{Op: c.Op, If: c.If, Force: c.Force, N: c.N, M: c.M, Code: refusal(c, row)}
+func first(c *command.Command, row *Row, format formats.Version) Outcome {
+	r := Outcome{Op: c.Op, If: c.If, Force: c.Force, N: c.N, M: c.M, Code: refusal(c, row, format)}
 	switch {
 	case r.Code == command.Insufficient:
 		r.Answer = row.Available()
+	case r.Code == command.Mismatch && format >= formats.V12:
+		r.Answer = row.Count - c.M // never zero, though it may wrap, so it differs from an earlier format's refusal
 	case r.Code != command.OK:
 	case c.Op == command.StockAdd:
 		row.setCount(row.Count + c.N)
@@ -232,11 +234,11 @@ func first(c *command.Command, row *Row) Outcome {
 }
 
 // refusal says why an add, a stock-take, a delete or a reserve cannot be carried out on row, or returns OK.
-func refusal(c *command.Command, row *Row) command.Code {
+func refusal(c *command.Command, row *Row, format formats.Version) command.Code {
 	switch {
 	case row.Kind == Plain:
 		return command.WrongType
-	case c.If == command.IfEqual && c.M != row.OnHand():
+	case c.If == command.IfEqual && c.M != row.guardedCount(format):
 		return command.Mismatch
 	case !c.Force && takesTooMuch(c, row):
 		return command.Insufficient
@@ -244,6 +246,15 @@ func refusal(c *command.Command, row *Row) command.Code {
 		return command.Overflow
 	}
 	return command.OK
+}
+
+// guardedCount returns what the guard of a stock-take compares. Every sale moves Count. OnHand, which formats before 12
+// compare, stands still when a forced sale finds nothing available.
+func (row Row) guardedCount(format formats.Version) int64 {
+	if format < formats.V12 {
+		return row.OnHand()
+	}
+	return row.Count
 }
 
 // canAdd reports whether the count and the shortfall would still fit in 64 bits after a change.

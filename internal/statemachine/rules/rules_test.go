@@ -76,7 +76,7 @@ var stories = map[string][]struct {
 	},
 	"a stock-take replaces the shortfall": {
 		{add("a", 3), "3"}, {reserve("h", 3), "0"}, {forced(add("b", -9)), "3"}, {take("c", 2), "INSUFFICIENT"},
-		{forced(takeIf("d", 2, 0)), "MISMATCH"}, {forced(takeIf("e", 2, 3)), "0"}, {counts, "3/3 short 1"},
+		{forced(takeIf("d", 2, 3)), "MISMATCH"}, {forced(takeIf("e", 2, -6)), "0"}, {counts, "3/3 short 1"},
 		{take("f", 5), "0"}, {counts, "5/3"},
 	},
 	"a forced change happens once": {
@@ -195,7 +195,7 @@ func run(c *cmd, row *Row, outcome *Outcome) string {
 	case c.Op.Plain():
 		r = WritePlain(c, row)
 	default:
-		r = WriteStock(c, row, outcome)
+		r = WriteStock(c, row, outcome, formats.Latest)
 	}
 	switch {
 	case r.Code != command.OK:

@@ -31,7 +31,7 @@ export function stockAdd(key: Name, delta: Integer, id: Name, options: {force?: 
   return new Command(["STOCK.ADD", name(key), integer(delta), name(id), ...flag("FORCE", force)], BigInt, WRITE);
 }
 
-/** Records a stock-take. With `ifOnHand`, it is refused unless that is the count on hand. */
+/** Records a stock-take. With `ifOnHand`, it is refused unless that is `onHand - shortfall`. */
 export function stockSet(
   key: Name, count: Integer, id: Name, options: {ifOnHand?: Integer; force?: boolean} = {},
 ): Command<void> {

@@ -44,7 +44,7 @@ type key struct {
 	mu     sync.Mutex
 	serial int
 	value  string   // the last one sent
-	onHand int64    // the last count seen
+	count  int64    // on hand less the shortfall, as last seen
 	open   []string // holds that nobody has tried to end
 	recent []sent   // commands with ids
 }
@@ -128,10 +128,10 @@ func (k *key) read() command.Command {
 	return command.Command{Op: command.Get}
 }
 
-func (k *key) saw(onHand int64) {
+func (k *key) saw(count int64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.onHand = onHand
+	k.count = count
 }
 
 // next draws a command. It repeats only ids that are younger than young.
@@ -198,7 +198,7 @@ func (k *key) nextOnStock(r *rand.Rand) command.Command {
 	case n < 78 && k.takesStock():
 		c := command.Command{Op: command.StockSet, ID: id, N: r.Int64N(300), Force: r.IntN(2) == 0}
 		if r.IntN(2) == 0 {
-			c.If, c.M = command.IfEqual, k.onHand
+			c.If, c.M = command.IfEqual, k.count
 		}
 		return c
 	case n < 80 && k.takesStock():

@@ -42,9 +42,9 @@ type Config struct {
 	Seed     uint64
 	Rate     int // commands a second, roughly
 	IDWindow time.Duration
-	// Format10 and Format11 say that the cluster was founded in that format or a later one.
-	Format10, Format11 bool
-	Began              time.Time // the zero of the history's clock
+	// These say that the cluster was founded in that format or a later one.
+	Format10, Format11, Format12 bool
+	Began                        time.Time // the zero of the history's clock
 
 	Clients []*client.Client
 	Redis   func() []string // the addresses of the Redis ports
@@ -246,7 +246,7 @@ func (c *caller) useKey(ctx context.Context) {
 	for _, o := range c.attempt(ctx, k.name, commands...) {
 		switch {
 		case o.Status == command.Done && o.Command.Op == command.StockGet:
-			k.saw(o.Result.N)
+			k.saw(o.Result.N - o.Result.Shortfall)
 		case o.Status == command.Unknown && o.Command.Op.Writes() && !c.settle(ctx, o):
 			unsettledAt = c.now()
 		}
@@ -344,7 +344,9 @@ func (c *caller) attempt(ctx context.Context, key string, commands ...command.Co
 }
 
 func (c *caller) begin(key string, cmd command.Command) check.Op {
-	return check.Op{Client: c.number, Key: key, Command: cmd, Status: command.Unknown, Call: c.now()}
+	return check.Op{
+		Client: c.number, Key: key, Command: cmd, Status: command.Unknown, Call: c.now(), BeforeFormat12: !c.cfg.Format12,
+	}
 }
 
 func (c *caller) record(o *check.Op) {

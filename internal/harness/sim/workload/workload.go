@@ -34,6 +34,8 @@ type Workload struct {
 	Answered int
 	// Timeout, unless zero, is how soon customers who use the Go client give up on an attempt.
 	Timeout time.Duration
+	// BeganBeforeFormat12 says that the cluster was founded in an earlier format.
+	BeganBeforeFormat12 bool
 
 	c       *cluster.Cluster
 	clients []*cluster.Client
@@ -142,6 +144,7 @@ func (w *Workload) Check() error {
 	clear(w.open)
 	for i := range w.history {
 		w.history[i].Format10 = true // no seed begins with an older format
+		w.history[i].BeforeFormat12 = w.BeganBeforeFormat12
 	}
 	return check.History(w.history, check.Options{IDWindow: w.c.Config.Host.IDWindow}).Err()
 }

@@ -33,7 +33,7 @@ def stock_add(key: Name, delta: int, id: Name, *, force: bool = False) -> Comman
 
 
 def stock_set(key: Name, count: int, id: Name, *, if_on_hand: int | None = None, force: bool = False) -> Command[None]:
-    """Records a stock-take. With `if_on_hand`, it is refused unless that is the count on hand."""
+    """Records a stock-take. With `if_on_hand`, it is refused unless that is `on_hand - shortfall`."""
     words = [b"STOCK.SET", name(key), integer(count), name(id), *option(b"IFEQ", if_on_hand), *flag(b"FORCE", force)]
     return Command(words, _nothing, writes=True)
 
