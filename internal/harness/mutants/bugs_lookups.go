@@ -11,6 +11,9 @@ var _ = register([]bug{
 	{name: "full-table-loses-row", edits: []edit{
 		{"storage/statedb/published.go", "p.filling, p.behind = false, true", "_ = p"},
 	}},
+	{name: "rows-are-published-one-by-one", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/published.go", "isShown := uint32(slot) <= table.shownBytes.Load()", "isShown := true"},
+	}},
 	{name: "published-rows-outlast-save", edits: []edit{
 		{"storage/statedb/published.go", "r.withdraw(nil)", ""},
 	}},

@@ -226,6 +226,41 @@ func TestLookUpsAgreeWithAMapWhateverHappensToTheRange(t *testing.T) {
 	}
 }
 
+// The owner is stopped after each slot of a Publish, as when it loses its core.
+func TestNoReaderSeesSomeRowsOfAPublishBeforeTheOthers(t *testing.T) {
+	const rows = 3
+	r := treesOf(t, open(t, disk.New()), describe(2, "", ""))
+	r.SetServed(true)
+	r.publisher.wantedSlots = 64
+	putAll := func(value string) {
+		for i := range rows {
+			r.Put(Rows, numberedKey(i), []byte(value))
+		}
+	}
+	show := func() (seen string) {
+		for i := range rows {
+			err := findRow(r, numberedKey(i), func(value []byte) error { seen += string(value); return nil })
+			if errors.Is(err, ErrUnpublished) {
+				seen += "?"
+			} else {
+				must(t, err)
+			}
+		}
+		return seen
+	}
+	putAll("a")
+	r.Publish()
+	putAll("b")
+	for i, want := range []string{"?aa", "??a", "???"} {
+		if r.publisher.storeSlot(r.publisher.pending[i]); show() != want {
+			t.Errorf("after %d slots readers see %q, and not %q", i+1, show(), want)
+		}
+	}
+	if r.Publish(); show() != "bbb" {
+		t.Errorf("in the end readers see %q", show())
+	}
+}
+
 func TestAnIdleRangeKeepsNoTableOfPublishedRows(t *testing.T) {
 	s, meta := open(t, disk.New()), &Meta{Range: describe(2, "", "")}
 	r := treesOf(t, s, meta.Range)

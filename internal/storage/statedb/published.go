@@ -15,6 +15,7 @@ import (
 // is served also publishes the rows that it has put since the last save, in a table that others read without a lock.
 //
 // Invariant: after a Publish, each row in the memtables is in the published table, or that table is withheld.
+// Invariant: readers see the rows of one Publish all at once, so none sees half of a cart.
 
 // readable is what any goroutine may read of a Range, beside its trees' layers. It fills a cache line, and seldom changes.
 type readable struct {
@@ -32,6 +33,13 @@ type rowTable struct {
 	// slots use open addressing. Each is zero, or has half of a key's hash above where its latest record ends.
 	slots   []atomic.Uint64
 	records []byte // each is a key, a value, and their lengths in two bytes each
+	_       [16]byte
+
+	// shownBytes is where the records of the last whole Publish end. A Publish stores its slots one by one, and takes
+	// effect when it raises this. So a reader who finds a later record must ask the owner. It has a cache line of its
+	// own, since only the readers who find their key need it.
+	shownBytes atomic.Uint32
+	_          [60]byte
 }
 
 const (
@@ -164,6 +172,7 @@ func (r *Range) beginTable(slots int) {
 	suits := p.table != nil && len(p.table.slots) >= slots && len(p.table.slots) <= 4*slots
 	if suits && r.published.Load() != p.table && r.store.readers().Passed(p.withdrawnAt) {
 		clear(p.table.slots)
+		p.table.shownBytes.Store(0)
 	} else {
 		p.table = &rowTable{slots: make([]atomic.Uint64, slots), records: make([]byte, slots*bytesPerSlot)}
 	}
@@ -178,14 +187,22 @@ func (r *Range) Publish() {
 		return
 	}
 	for _, slot := range p.pending {
-		key, _, _ := p.table.record(slot)
-		position, replaced := p.table.find(key, uint32(slot>>32))
-		if p.table.slot(position).Store(slot); replaced != 0 {
-			p.keys--
-		}
+		p.storeSlot(slot)
+	}
+	if len(p.pending) > 0 {
+		p.table.shownBytes.Store(uint32(p.used))
 	}
 	if p.pending = p.pending[:0]; p.filling && r.published.Load() != p.table {
 		r.published.Store(p.table)
+	}
+}
+
+// storeSlot lets readers find a pending record, in place of any earlier one of its key.
+func (p *publisher) storeSlot(slot uint64) {
+	key, _, _ := p.table.record(slot)
+	position, replaced := p.table.find(key, uint32(slot>>32))
+	if p.table.slot(position).Store(slot); replaced != 0 {
+		p.keys--
 	}
 }
 
@@ -287,7 +304,8 @@ func (f *RowFinder) readPublished(table *rowTable, l *sortedrun.Lookup) bool {
 	if slot == 0 {
 		return false
 	}
-	if _, value, isWhole := table.record(slot); isWhole {
+	isShown := uint32(slot) <= table.shownBytes.Load()
+	if _, value, isWhole := table.record(slot); isWhole && isShown {
 		f.values = append(f.values, value...)
 		l.Value = f.values[len(f.values)-len(value):]
 	} else {
