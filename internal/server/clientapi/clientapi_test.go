@@ -293,3 +293,20 @@ func TestTopologyComesInPages(t *testing.T) {
 		t.Fatalf("a client that is ahead was told {%v}", ahead)
 	}
 }
+
+func TestAPageOfHoldsThatTheNodeCutsShortAddsNothingUp(t *testing.T) {
+	api := serve(t, newNode(t, func(c *command.Call) {
+		items := make([]command.Item, command.MaxPageItems)
+		for i := range items {
+			items[i] = command.Item{Key: fmt.Sprintf("%05d", i), N: 1, M: 1000}
+		}
+		items[len(items)-1].M = command.EndsWithCart // it may stand for a hold and a line
+		answer(c, command.Result{Items: items, More: true})
+	}), nil)
+	for limit, want := range map[int64]int{0: 9999, 20_000: 9999, 10_000: 10_000} {
+		page, err := api.Holds(t.Context(), &larchpb.HoldsRequest{Key: []byte("k"), Limit: limit})
+		if check(t, err); len(page.Holds) != want || !page.More {
+			t.Errorf("with a limit of %d, the page has %d holds, and more is %v", limit, len(page.Holds), page.More)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package clientapi
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -132,6 +133,13 @@ func (s *service) Holds(ctx context.Context, in *larchpb.HoldsRequest) (*larchpb
 	limit := min(cmp.Or(in.GetLimit(), command.MaxPageItems), command.MaxPageItems) // one page is always of one moment
 	cmd := command.Command{Op: command.Holds, ID: wire.View(in.GetAfter()), N: limit}
 	res, err := s.run(ctx, in.GetKey(), cmd)
+	if isCutByNode := limit != in.GetLimit() && int64(len(res.Items)) == limit && res.More; isCutByNode {
+		// At its limit a range adds up a hold and a line of one name. This caller has room for both in its next page.
+		last := res.Items[limit-1]
+		res.Items = slices.DeleteFunc(res.Items, func(it command.Item) bool {
+			return it.Key == last.Key && last.M == command.EndsWithCart
+		})
+	}
 	out := &larchpb.HoldsResponse{More: res.More}
 	for _, it := range res.Items {
 		out.Holds = append(out.Holds, &larchpb.Hold{Hold: []byte(it.Key), Quantity: it.N, MsLeft: it.M})

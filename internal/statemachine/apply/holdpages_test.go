@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/routing/router"
 )
@@ -99,6 +100,19 @@ func TestThePagesOfAReaderWithAPrefixAreCheckedByTheNamesThatItIsShown(t *testin
 	}
 	if got := (lister{n, func() {}}).names(command.Command{Expect: "k"}); got != "a b k-cart m n" {
 		t.Errorf("the holds are listed as %q", got)
+	}
+}
+
+func TestAHoldAndALineOfOneNameAreAddedUpOnlyAtTheCallersLimit(t *testing.T) {
+	n := stocked(t, "k").switchedTo(formats.Latest)
+	n.hold("a", "b", "c")
+	n.expectOfCart("b", withLines(command.CartReserve, 1, "k", 2), "0")
+	if got := (lister{n, func() {}}).names(command.Command{}); got != "a b b c" { // the first page has room for one b
+		t.Errorf("the holds are listed as %q", got)
+	}
+	limited := n.send(n.request("k", command.Command{Op: command.Holds, N: 2})).Results[0]
+	if len(limited.Items) != 2 || limited.Items[1].N != 3 {
+		t.Errorf("with a limit of two, the holds are listed as %+v", limited.Items)
 	}
 }
 

@@ -251,16 +251,14 @@ func (l *HoldsPage) withLines(c *command.Command, singles command.Result) (comma
 		for len(rest) > 0 && rest[0].Key < line.Key && p.add(rest[0]) {
 			rest = rest[1:]
 		}
-		// The next page begins after a name, so a hold that shares one with a line is added to it if both do not fit.
 		if len(rest) > 0 && rest[0].Key == line.Key {
-			if l.format >= formats.V11 && p.add(rest[0]) {
-				if rest = rest[1:]; !p.add(line) {
-					last := &p.Items[len(p.Items)-1]
-					last.N, last.M = last.N+line.N, line.M
-				}
-				return !p.More
+			single := rest[0]
+			rest = rest[1:]
+			// The next page begins after a name, so the two share a page. Only the caller's limit makes them one item.
+			if limitFitsBoth := int64(len(p.Items))+2 <= c.N; limitFitsBoth && l.format >= formats.V11 {
+				return !p.More && p.addBoth(single, line)
 			}
-			line.N, rest = line.N+rest[0].N, rest[1:]
+			line.N += single.N
 		}
 		beyond := singles.More && line.Key > reach
 		return !p.More && !beyond && p.add(line)

@@ -109,6 +109,17 @@ func (p *page) add(item command.Item) bool {
 	return !p.More
 }
 
+// addBoth takes two items, or neither.
+func (p *page) addBoth(first, second command.Item) bool {
+	if !p.add(first) || p.add(second) {
+		return !p.More
+	}
+	if p.Items = p.Items[:len(p.Items)-1]; p.Needs() > 0 {
+		p.N += int64(first.Size())
+	}
+	return false
+}
+
 // clip returns the range's part of a span that begins in it, and whether the span goes on beyond that.
 func (m *Machine) clip(span keyspace.Span) (_ keyspace.Span, beyond bool) {
 	end := m.meta.Range.End
