@@ -19,6 +19,7 @@ const (
 	FeedSweep Op = 9
 	// ArchiveSweep is a FeedSweep of every change, whether or not it is an event. Package statedb decodes its items.
 	// Its result also has, in Held, the newest logical time of the ranges that have answered.
+	// With TakesParts in Expect, a change that is larger than MaxItemBytes comes as several items, of one key and time.
 	ArchiveSweep Op = 10
 
 	// ScanAt is a Scan of the stock records as they were at a logical time, which is both the From and the To of the
@@ -31,6 +32,10 @@ const (
 	// A refusal with Trimmed has Found if the range keeps no history at all. It is new in format 11.
 	CartsUnderWay Op = 96
 )
+
+// TakesParts is how the asker of an ArchiveSweep says that it passes on Sweep.Pairs. A node of format 11 does not,
+// and would be given a change's first part for ever.
+const TakesParts = "parts"
 
 // Sweeps reports whether the op reads the history of a span of keys.
 func (o Op) Sweeps() bool { return o == FeedSweep || o == ArchiveSweep || o.ReadsState() }
@@ -64,7 +69,12 @@ type Sweep struct {
 	// The sweep has passed the keys before Key, and the changes of Key up to After.
 	Key   string
 	After LogicalTime
+	// Pairs is how many pairs of Key's change at After+1 the sweep has passed. It is zero but within a change that
+	// comes in parts, so no cursor of the feed has it.
+	Pairs int64
 }
+
+const pairsTag = 1
 
 // maxLogicalTime is about 140 years, and fits a time.Duration.
 const maxLogicalTime = 1 << 52
@@ -72,7 +82,8 @@ const maxLogicalTime = 1 << 52
 // Append encodes s.
 func (s Sweep) Append(b []byte) []byte {
 	b = wire.Int(wire.Int(wire.Fixed(b, s.Lineage), s.From), s.To)
-	return wire.Int(wire.Bytes(b, s.Key), s.After)
+	b, start := wire.BeginOptional(wire.Int(wire.Bytes(b, s.Key), s.After))
+	return wire.EndOptional(wire.OptionalUint(b, pairsTag, s.Pairs), start)
 }
 
 // Encode returns s as the Value of a command or a result.
@@ -87,7 +98,12 @@ func readSweep(r *wire.Reader) Sweep {
 		return t
 	}
 	s := Sweep{Lineage: r.Fixed(), From: readTime(), To: readTime(), Key: r.Text(), After: readTime()}
-	if s.To != 0 && s.To < s.From {
+	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
+		if s.Pairs = int64(r.Uint()); tag != pairsTag {
+			r.Fail()
+		}
+	}
+	if s.To != 0 && s.To < s.From || s.Pairs < 0 {
 		r.Fail()
 	}
 	return s
@@ -140,7 +156,11 @@ type Cursor struct {
 
 // Request returns the sweep, of the given op, that goes on from c.
 func (c Cursor) Request(op Op, limit int64) Request {
-	return Request{Key: max(c.Start, c.Key), Commands: []Command{{Op: op, N: limit, End: c.End, Value: c.Encode()}}}
+	sweep := Command{Op: op, N: limit, End: c.End, Value: c.Encode()}
+	if op == ArchiveSweep {
+		sweep.Expect = TakesParts
+	}
+	return Request{Key: max(c.Start, c.Key), Commands: []Command{sweep}}
 }
 
 // Next returns the cursor that follows the answer to c's Request, which must not have been refused.

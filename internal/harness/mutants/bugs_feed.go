@@ -18,10 +18,16 @@ var _ = register([]bug{
 		{"routing/router/pages.go", "res.Items = filter.Apply(res.Items)", "_ = filter"},
 	}},
 	{name: "feed-gives-later-events", edits: []edit{
-		{feedSweep, "at > s.From && at <= s.To", "at > s.From"},
+		{feedSweep, "at <= s.From || at > s.To", "at <= s.From"},
 	}},
 	{name: "feed-page-skips-event", edits: []edit{
-		{feedSweep, "command.LogicalTime(item.N-1)", "command.LogicalTime(item.N)"},
+		{feedSweep, "strings.Clone(item.Key), at-1", "strings.Clone(item.Key), at"},
+	}},
+	{name: "sweep-skips-parts-of-change", unit: "statemachine/apply", edits: []edit{
+		{feedSweep, "p.More = nextPair != 0", ""},
+	}},
+	{name: "ending-of-long-order-is-one-change", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/receipts.go", "size >= bytesPerChange &&", "size >= 1024*bytesPerChange &&"},
 	}},
 	{name: "feed-ignores-trimming", unit: "statemachine/apply", edits: []edit{
 		{feedSweep, "trimmed > s.From && needsHistory", "trimmed > s.From && needsHistory && !needsHistory"},

@@ -32,11 +32,18 @@ type incoming struct {
 	staging     *statedb.Staging
 	wanted      uint64 // the number of the next chunk to be staged
 	// arrived has the chunks from that one on, by their numbers, until they have had their turns.
-	arrived    map[uint64]wire.Reader
+	arrived    map[uint64]arrival
 	awaitsTurn bool
+	fragments  []byte // that have had their turns since the last chunk
 
 	beganAt, heardAt time.Duration
 	lasted           time.Duration // until its latest chunk was staged
+}
+
+// arrival is a chunk or a fragment.
+type arrival struct {
+	kind kind
+	body []byte
 }
 
 func (r *receiver) handle(from keyspace.NodeID, k kind, id, number uint64, body wire.Reader) {
@@ -44,14 +51,14 @@ func (r *receiver) handle(from keyspace.NodeID, k kind, id, number uint64, body 
 	switch {
 	case in == nil && k == offer:
 		r.handleOffer(&incoming{id: id, from: from, replica: keyspace.ReplicaID(number)}, &body)
-	case in == nil && (k == chunk || k == enquiry):
+	case in == nil && (k == chunk || k == fragment || k == enquiry):
 		r.cfg.Network.Send(from, peer.Snapshot, header(end, id, uint64(Failed)))
 	case in == nil:
 	case k == withdrawn && in.reservation != nil:
 		r.finish(in, Failed)
-	case k == chunk && in.expects(number):
+	case (k == chunk || k == fragment) && in.expects(number):
 		in.heardAt = r.cfg.Runtime.Now()
-		in.arrived[number], r.heardAt[from] = body, in.heardAt
+		in.arrived[number], r.heardAt[from] = arrival{k, body.Rest()}, in.heardAt
 		r.goOn(in)
 	case k == enquiry && number == in.wanted && !in.hasArrived(number):
 		in.heardAt = r.cfg.Runtime.Now()
@@ -86,7 +93,7 @@ func (r *receiver) handleOffer(in *incoming, body *wire.Reader) {
 		r.finish(in, outcome)
 		return
 	}
-	r.active[in.id], in.arrived, in.beganAt = in, map[uint64]wire.Reader{}, r.cfg.Runtime.Now()
+	r.active[in.id], in.arrived, in.beganAt = in, map[uint64]arrival{}, r.cfg.Runtime.Now()
 	r.service.receiving.Add(1)
 	r.ask(in)
 	r.watch(in)
@@ -142,11 +149,10 @@ func (r *receiver) goOn(in *incoming) {
 	self, _ := in.offered.Member(in.replica)
 	chore := r.cfg.kindOf(in.offered, self, in.lasted)
 	stage := func() (bytes int) {
-		body := in.arrived[in.wanted]
+		next := in.arrived[in.wanted]
 		delete(in.arrived, in.wanted)
-		bytes = len(body.Rest())
-		r.handleChunk(in, &body)
-		return bytes
+		r.handleArrival(in, next)
+		return len(next.body)
 	}
 	r.cfg.Chores.Await(chore, chores.Cost{}, func() {
 		r.worker.Do(func() {
@@ -158,9 +164,28 @@ func (r *receiver) goOn(in *incoming) {
 	})
 }
 
+// handleArrival keeps a fragment, or stages a chunk together with the fragments before it.
+func (r *receiver) handleArrival(in *incoming, next arrival) {
+	if next.kind == fragment {
+		in.fragments = append(in.fragments, next.body...)
+		r.askForNext(in)
+		return
+	}
+	if in.fragments != nil {
+		next.body, in.fragments = append(in.fragments, next.body...), nil
+	}
+	body := wire.Read(next.body)
+	r.handleChunk(in, &body)
+}
+
+func (r *receiver) askForNext(in *incoming) {
+	in.wanted, in.lasted = in.wanted+1, r.cfg.Runtime.Now()-in.beganAt
+	r.ask(in)
+}
+
 func (r *receiver) handleChunk(in *incoming, body *wire.Reader) {
 	last := body.Bool()
-	if in.wanted == 0 {
+	if in.staging == nil {
 		meta := statedb.ReadMeta(body)
 		incarnations := fence.ReadIncarnations(body)
 		if body.Err() != nil || !in.fits(meta.Range) || !r.cfg.Build.Reads(meta.Format) {
@@ -183,9 +208,7 @@ func (r *receiver) handleChunk(in *incoming, body *wire.Reader) {
 		r.finish(in, Failed)
 		return
 	}
-	in.wanted, in.lasted = in.wanted+1, r.cfg.Runtime.Now()-in.beganAt
-	r.ask(in)
-	if last {
+	if r.askForNext(in); last {
 		r.install(in)
 	}
 }

@@ -49,7 +49,10 @@ type outgoing struct {
 	staged     uint64      // how many chunks the receiver is known to have staged
 	unanswered []sentChunk // those that follow, in order
 	awaitsTurn bool        // to make the next
-	finished   bool        // the last chunk has been made
+	finished   bool        // the last chunk has been sent
+	// unsent is the rest of a chunk that is going in fragments, and unsentIsLast says that no chunk follows that one.
+	unsent       []byte
+	unsentIsLast bool
 
 	beganAt time.Duration
 	lasted  time.Duration // until its latest chunk was staged
@@ -233,17 +236,38 @@ func (s *sender) goOn(o *outgoing) {
 	}))
 }
 
-func (s *sender) sendChunk(o *outgoing) (bytes int, err error) {
+// nextMessage returns the next chunk, or the next fragment of one that no message can carry.
+func (s *sender) nextMessage(o *outgoing) (message []byte, err error) {
+	const fragmentBytes = 1 << 20
 	number := o.staged + uint64(len(o.unanswered))
-	message := wire.Bool(header(chunk, o.id, number), false)
-	lastFlag := len(message) - 1
-	if number == 0 {
-		message = s.cfg.Fence.Of(o.view.Meta.Range).Append(o.view.Meta.Append(message))
+	if o.unsent == nil {
+		message = wire.Bool(header(chunk, o.id, number), false)
+		lastFlag := len(message) - 1
+		if number == 0 {
+			message = s.cfg.Fence.Of(o.view.Meta.Range).Append(o.view.Meta.Append(message))
+		}
+		if message, o.unsentIsLast, err = o.view.Next(message, s.cfg.ChunkBytes); err != nil {
+			return nil, err
+		}
+		if wire.Bool(message[:lastFlag], o.unsentIsLast); len(message) <= peer.MaxMessageBytes {
+			o.finished = o.unsentIsLast
+			return message, nil
+		}
+		o.unsent = message[lastFlag:]
 	}
-	if message, o.finished, err = o.view.Next(message, s.cfg.ChunkBytes); err != nil {
+	if len(o.unsent) > fragmentBytes {
+		message, o.unsent = append(header(fragment, o.id, number), o.unsent[:fragmentBytes]...), o.unsent[fragmentBytes:]
+		return message, nil
+	}
+	message, o.unsent, o.finished = append(header(chunk, o.id, number), o.unsent...), nil, o.unsentIsLast
+	return message, nil
+}
+
+func (s *sender) sendChunk(o *outgoing) (bytes int, err error) {
+	message, err := s.nextMessage(o)
+	if err != nil {
 		return 0, err
 	}
-	wire.Bool(message[:lastFlag], o.finished)
 	now := s.cfg.Runtime.Now()
 	if len(o.unanswered) == 0 {
 		o.beginWait(now)

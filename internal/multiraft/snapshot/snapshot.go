@@ -20,8 +20,8 @@
 //
 // A range's files go as they are if the receiver has the room, and the rest goes as pairs; see statedb.View.CopyFiles.
 //
-// A node of format 10 sends one chunk at a time, drops a chunk that comes early, and claims no room for files.
-// Each is a case of this protocol.
+// A chunk never divides a pair or a page, and those may be larger than any message. Such a chunk begins with fragments,
+// which are numbered, answered and sent again as chunks are.
 //
 // The receiving replica does not change until the last chunk has been staged, so a transfer may
 // fail at any earlier point. Every reservation is either installed or cancelled, exactly once.
@@ -174,6 +174,7 @@ const (
 	preparing                 // the sender is still there, but has no chunk yet
 	enquiry                   // the number of a chunk that has not been answered; then the number of the enquiry
 	missed                    // the number of an enquiry that has come without its chunk
+	fragment                  // as a chunk's number; then bytes that go before those of the next chunk
 )
 
 func header(k kind, id, number uint64) []byte {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -107,6 +108,9 @@ type network struct{ *node }
 func (n network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	if to == 3 { // it is dead
 		return true
+	}
+	if len(message) > peer.MaxMessageBytes {
+		return false
 	}
 	mux, message := &[]*node{1: n.from, 2: n.to}[to].mux, bytes.Clone(message)
 	if kind(message[0]) == chunk {
@@ -216,6 +220,27 @@ func TestTheStateIsCapturedOnlyAfterTheReservationAndArrivesWhole(t *testing.T) 
 	f.expect("reserve", "capture", "install", "installed")
 	if f.to.checksum() != f.from.checksum() {
 		t.Error("the receiver's state differs from the sender's")
+	}
+}
+
+func TestAPairThatIsLargerThanAnyMessageArrives(t *testing.T) {
+	for _, key := range []string{"a", "key 050", "z"} { // in the first chunk, a middle one and the last
+		f := newFixture(t, 1)
+		rows, value := f.from.store.Range(keyspace.FirstRange), make([]byte, peer.MaxMessageBytes+1)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value) // which cannot fail
+		rows.Put(statedb.Rows, []byte(key), value)
+		f.must(rows.Save(&f.meta))
+		f.copies = func(k kind) int {
+			if k == fragment {
+				return world.Pick(f.World, 0, 1, 1, 1, 1, 2)
+			}
+			return 1
+		}
+		f.send()
+		f.expect("reserve", "capture", "install", "installed")
+		if f.to.checksum() != f.from.checksum() {
+			t.Errorf("with the pair at %q, the receiver's state differs from the sender's", key)
+		}
 	}
 }
 

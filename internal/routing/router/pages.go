@@ -81,6 +81,7 @@ func (l *Listing) Pages(quit <-chan struct{}) iter.Seq[*command.Call] {
 			}
 			l.asked, l.begun = slices.Delete(l.asked, 0, 1), true
 			l.refuseChangedHolds(p)
+			refuseOversized(p)
 			more = p.Status == command.Done && p.Results[0].Code == command.OK && l.advance(p)
 			more = yield(&p.Call) && more
 		}
@@ -154,7 +155,8 @@ func (l *Listing) advance(p *page) bool {
 	case c.Op.Sweeps() && next.To == 0: // it is too soon for another sweep
 		return false
 	case int64(len(res.Items)) > c.N: // it was asked for before others had used up the limit on items
-		next.Key, next.After = res.Items[c.N].Key, command.LogicalTime(res.Items[c.N].N-1)
+		// Only a page's first item can be a later part of a change, and that item is kept.
+		next.Key, next.After, next.Pairs = res.Items[c.N].Key, command.LogicalTime(res.Items[c.N].N-1), 0
 		*res = command.Result{Items: res.Items[:c.N], More: true, Held: res.Held}
 	case res.Needs() > 0: // this range needs the reply bytes that those after it have
 		l.drop()
@@ -199,6 +201,15 @@ func (l *Listing) refuseChangedHolds(p *page) {
 	}
 	if _, isLaterPage := l.Command.ListingBegan(); isLaterPage && p.Results[0].Held != int64(l.listedHolds) {
 		p.Reply = command.Reply{Status: command.Unavailable, Reason: holdsChanged}
+	}
+}
+
+// refuseOversized fails a page that has stopped at an item for which no page has room. To ask again could never help.
+// Only a leader of format 11 answers so, since it gives no change in parts.
+func refuseOversized(p *page) {
+	if p.Status == command.Done && len(p.Results[0].Items) == 0 && p.Results[0].Needs() > command.MaxItemBytes {
+		const reason = "a range's leader cannot send one of its changes; upgrade its node"
+		p.Reply = command.Reply{Status: command.Unavailable, Reason: reason}
 	}
 }
 

@@ -176,6 +176,27 @@ func (f *finishing) Start(c *command.Call, _ time.Duration) router.Ticket {
 	return router.Ticket{}
 }
 
+// oversized is a router.Source whose next item fits in no page.
+type oversized struct {
+	ranges
+	pages int
+}
+
+func (o *oversized) Start(c *command.Call, _ time.Duration) router.Ticket {
+	o.pages++
+	c.Results = []command.Result{{More: o.pages < 100, N: command.MaxItemBytes + 1, Value: c.Key}}
+	c.Finish(command.Done)
+	return router.Ticket{}
+}
+
+func TestAnItemThatFitsNoPageIsAskedForOnce(t *testing.T) {
+	source, c := new(oversized), new(command.Call)
+	c.Commands = []command.Command{{Op: command.Scan, N: 1}}
+	if router.Gather(source, c, 8<<20, nil); c.Status != command.Unavailable || source.pages != 1 {
+		t.Errorf("after %d pages, the listing ends with %+v", source.pages, c.Reply)
+	}
+}
+
 // It is the race detector that fails this.
 func TestAListingThatQuitsLeavesItsPageToTheRouter(t *testing.T) {
 	source, quit := new(finishing), make(chan struct{})

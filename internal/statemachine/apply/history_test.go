@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -237,7 +239,7 @@ func TestTheChangesAddUpToEveryTree(t *testing.T) {
 	for seed := range uint64(4) {
 		n := newRecordingNode(t)
 		n.history = 1000 * time.Hour
-		r, replayed, step := n.startReader(command.ArchiveSweep, 0), map[string]string{}, 0
+		r, step := n.startReader(command.ArchiveSweep, 0), 0
 		work(n, seed, func() {
 			switch step++; {
 			case step%97 == 0:
@@ -246,21 +248,62 @@ func TestTheChangesAddUpToEveryTree(t *testing.T) {
 				n.compact()
 			}
 		})
-		n.now += 2 * sweepPeriod
-		items, _ := r.sweep()
-		for _, it := range items {
-			change, err := statedb.DecodeChange(it)
-			must(t, err)
-			must(t, change.Puts(func(tree statedb.Tree, name, value []byte) {
-				place := fmt.Sprintf("%d %q", tree, name)
-				isForgotten := tree == statedb.IDs && !n.owner(it.Key).Meta().Remembers(name, value)
-				if replayed[place] = string(value); len(value) == 0 || isForgotten {
-					delete(replayed, place)
-				}
-			}))
+		r.expectChangesToMakeEveryTree()
+	}
+}
+
+// expectChangesToMakeEveryTree takes a reader that began with the node, and returns the largest item of its one sweep.
+func (r *reader) expectChangesToMakeEveryTree() (largestBytes int) {
+	r.now += 2 * sweepPeriod
+	items, _ := r.sweep()
+	replayed := map[string]string{}
+	for _, it := range items {
+		largestBytes = max(largestBytes, it.Size())
+		change, err := statedb.DecodeChange(it)
+		must(r.t, err)
+		must(r.t, change.Puts(func(tree statedb.Tree, name, value []byte) {
+			place := fmt.Sprintf("%d %q", tree, name)
+			isForgotten := tree == statedb.IDs && !r.owner(it.Key).Meta().Remembers(name, value)
+			if replayed[place] = string(value); len(value) == 0 || isForgotten {
+				delete(replayed, place)
+			}
+		}))
+	}
+	if stored := r.pairsButNonces(); len(stored) == 0 || !maps.Equal(stored, replayed) {
+		r.t.Errorf("the range has\n%.200q\nand its changes make\n%.200q", stored, replayed)
+	}
+	return largestBytes
+}
+
+// Format 11 stores the ending as one change, which must come in parts. Format 12 stores several.
+func TestTheEndingOfALongOrderIsSweptInItemsThatFitAPage(t *testing.T) {
+	const lots = 50
+	for _, format := range []formats.Version{formats.V11, formats.V12} {
+		n := newRecordingNode(t).switchedTo(format)
+		r := n.startReader(command.ArchiveSweep, 0)
+		var all, lot []any
+		for i := range 64 {
+			key := fmt.Sprintf("%01000d", i)
+			n.run(key, add("delivery", lots))
+			all, lot = append(all, key, lots), append(lot, key, 1)
 		}
-		if stored := n.pairsButNonces(); len(stored) == 0 || !maps.Equal(stored, replayed) {
-			t.Errorf("seed %d: the range has\n%q\nand its changes make\n%q", seed, stored, replayed)
+		n.run("order", withLines(command.CartReserve, 1, all...))
+		for i := range int64(lots) {
+			n.expectOfCart("order", withLines(command.CartSell, 2+i, lot...), "0")
+		}
+		n.expectOfCart("order", command.Command{Op: command.CartRelease}, "0")
+		n.run("z", add("later", 1))
+		must(t, n.owner("order").Save())
+		var storedBytes int
+		must(t, n.owner("order").trees.Changes(keyspace.Span{}, 0, 0).Read(func(it command.Item) bool {
+			storedBytes = max(storedBytes, it.Size())
+			return true
+		}))
+		if isOversized := storedBytes > 2*command.MaxItemBytes; isOversized != (format < formats.V12) {
+			t.Errorf("format %v has stored a change of %d bytes", format, storedBytes)
+		}
+		if bytes := r.expectChangesToMakeEveryTree(); bytes > command.MaxItemBytes {
+			t.Errorf("in format %v, a sweep has an item of %d bytes", format, bytes)
 		}
 	}
 }

@@ -142,11 +142,15 @@ func (m *Machine) redateReceipts(cart string, forGood bool) error {
 		}
 		return true
 	})
-	// One change of the history must fit in a page of a backup.
-	const receiptsPerChange = 1024
+	// Together with one more receipt, or with the cart's record, a change stays within statedb.MaxChangeBytes.
+	const receiptsPerChange, bytesPerChange = 1024, 256 << 10
+	var receipts, size int // in the change that is being made
 	for i, name := range names {
-		if m.dateReceipt(name, payloads[i], forGood); (i+1)%receiptsPerChange == 0 {
+		m.dateReceipt(name, payloads[i], forGood)
+		receipts, size = receipts+1, size+len(name)+len(payloads[i])
+		if receipts == receiptsPerChange || size >= bytesPerChange && m.meta.Format >= formats.V12 {
 			m.recordPart(cart)
+			receipts, size = 0, 0
 		}
 	}
 	return err

@@ -111,7 +111,7 @@ func longestSweep(behind, window time.Duration) time.Duration {
 
 func (m *Machine) openPage(call *command.Call, s command.Sweep, end string) *Page {
 	if s.Key != call.Key { // the page was asked for ahead of those before it
-		s.Key, s.After = call.Key, 0
+		s.Key, s.After, s.Pairs = call.Key, 0, 0
 	}
 	span, beyond := m.clip(keyspace.Span{Start: call.Key, End: end})
 	p := &Page{call: call, sweep: s, changes: m.trees.Changes(span, s.From, s.After), newest: m.meta.Logical}
@@ -134,25 +134,43 @@ func (p *Page) Read(yield func()) error {
 		if swept++; swept%changesPerYield == 0 {
 			yield()
 		}
-		switch at := command.LogicalTime(item.N); {
+		at := command.LogicalTime(item.N)
+		if isResumed := item.Key == p.sweep.Key && at == p.sweep.After+1; !isResumed {
+			s.Pairs = 0
+		}
+		switch {
 		case swept > maxSwept:
 			items.More = true
-		case at > s.From && at <= s.To:
+		case at <= s.From || at > s.To:
+		case c.Op == command.ArchiveSweep && c.Expect == command.TakesParts && item.Size() > command.MaxItemBytes:
+			s.Pairs, malformed = addPart(&items, item, s.Pairs)
+		default:
 			malformed = addChange(&items, item, filter)
 		}
 		if items.More {
-			s.Key, s.After = strings.Clone(item.Key), command.LogicalTime(item.N-1)
+			s.Key, s.After = strings.Clone(item.Key), at-1
 		}
 		return !items.More && malformed == nil
 	})
 	if !items.More && p.next != "" {
-		items.More, s.Key, s.After = true, p.next, 0
+		items.More, s.Key, s.After, s.Pairs = true, p.next, 0, 0
 	}
 	if items.Value = s.Encode(); c.Op == command.ArchiveSweep {
 		items.Held = int64(p.newest)
 	}
 	p.call.Results = append(p.call.Results, items.Result)
 	return errors.Join(err, malformed)
+}
+
+// addPart adds the next part of a stored change to a page, if it fits, given how many of the change's pairs have been
+// passed. It returns how many have been passed then, or zero once all have. Any part but the last ends its page.
+func addPart(p *page, stored command.Item, passedPairs int64) (int64, error) {
+	part, nextPair, err := statedb.PartOfChange(stored, passedPairs)
+	if err != nil || !p.add(part) {
+		return passedPairs, err
+	}
+	p.More = nextPair != 0
+	return nextPair, nil
 }
 
 // addChange adds a copy of a stored change to a page, in the form that the page's command asks for, if it has one.

@@ -127,8 +127,12 @@ func (r *Range) Record(c *Change) {
 	}
 	history.extend(b, valueAt)
 	r.lastChange = c.Time
-	if bytes := len(b) - valueAt; bytes >= largeChangeBytes {
+	bytes := len(b) - valueAt
+	if bytes >= largeChangeBytes {
 		r.store.largeChangeBytes.Add(int64(bytes))
+	}
+	if invariants.Enabled && bytes > MaxChangeBytes && c.Format >= formats.V12 {
+		panic(fmt.Sprintf("the change of %q at %d has %d bytes", c.Key, c.Time, bytes))
 	}
 }
 
