@@ -17,8 +17,6 @@ It also found that a restore no longer cut at a merge beyond its cutoff, as d5ea
 
 **Cost.** A restore reads a range's ids once more, if any of its carts has changed since the base.
 
-**Not covered.** A name or an id that was forgotten, and not yet used again, can still come back with its old answer. An id is promised to last at least the window, and not to end then.
-
 **The second fix.** The records show nothing if both uses begin with a refused sale, so the first one's `NOHOLD` still came back. From format 11 a range
 records a notice whenever it forgets, at most about 24 times in an id window, and a restore takes over the last one that precedes the range's last change.
 The inference then runs only on bases of formats 9 and 10. For those it gained one rule: a cart that takes a name dates afresh all the receipts that the
@@ -27,3 +25,5 @@ What an old backup can still bring back is an answer on which no later cart rest
 
 We considered a flag on each new cart's change. It would have been smaller, but it ties the restore to how carts are stored, and does not end a spent gap.
 A notice is stored under its range's first key, so after a merge it must reach every piece of the base that the range covers. The test merges for that reason.
+
+That left [the names of an idle range](restore-revives-forgotten-id.md).

@@ -260,13 +260,15 @@ func (m *Moment) restorePiece(ctx context.Context, number int, install func(int,
 	}
 	err = m.changes.read(number, func(item command.Item) error {
 		change, err := statedb.DecodeChange(item)
-		concerned := ranges
+		concerned, add := ranges, (*rollforward.Range).Add
 		if notice, _ := change.Notice(); notice.Forgotten == 0 { // readHistory has checked the notices
 			next := sort.Search(len(ranges), func(i int) bool { return m.spans[first+i].Start > item.Key })
 			concerned = ranges[next-1 : next]
+		} else if !m.keeps(change.Key, change.Time) {
+			add = (*rollforward.Range).AddLateNotice
 		}
 		for _, r := range concerned {
-			err = cmp.Or(err, r.Add(item))
+			err = cmp.Or(err, add(r, item))
 		}
 		return err
 	})

@@ -98,3 +98,21 @@ func TestARestoreGivesNoCartTheReceiptsOfAnEarlierOne(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAnIdleRangeHasForgottenIsNotRestored(t *testing.T) {
+	s := newSource(t, 0)
+	s.pass()
+	q := command.Request{Key: "cart", Commands: []command.Command{{Op: command.CartCommit, N: 2}}, Stamp: s.owner("cart").Meta().Ticks.Now}
+	s.commit(s.owner("cart"), logentry.AppendWrites(nil, s.header(), []*command.Call{{Request: q}}))
+	s.takeBase(s.pass)
+	s.pass()
+	before := time.UnixMilli(s.header().WallMillis)
+	s.pass()
+	s.forget()
+	s.seal()
+	for to, want := range map[time.Time]int{before: 1, {}: 0} {
+		if got := s.restore(to).receiptsOf("cart"); got != want {
+			t.Errorf("a restore to %v has %d receipts, and not %d", to, got, want)
+		}
+	}
+}

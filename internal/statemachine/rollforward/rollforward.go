@@ -37,7 +37,7 @@ type Range struct {
 	hasEmbedded bool             // some change has stored such a record
 	reuses      reuses           // nil unless the base is of a format that does not record what it forgets
 
-	latest      command.LogicalTime // of the changes that have been added
+	latest      command.LogicalTime // of the changes that have been added, but for late notices
 	forgettings []forgetting
 }
 
@@ -61,7 +61,13 @@ func Begin(base *statedb.Image, span keyspace.Span, to command.LogicalTime) *Ran
 
 // Add takes an item of an ArchiveSweep, and ignores it unless it concerns the range. Each key's must come in order.
 // A notice of what has been forgotten concerns all the keys of its span, though it is stored under the first.
-func (r *Range) Add(item command.Item) error {
+func (r *Range) Add(item command.Item) error { return r.add(item, false) }
+
+// AddLateNotice takes a notice of what has been forgotten that lies beyond the wall time at which a restore stops.
+// The notice counts only if a later change has been added, since that change may rest on it.
+func (r *Range) AddLateNotice(item command.Item) error { return r.add(item, true) }
+
+func (r *Range) add(item command.Item, isLate bool) error {
 	at := command.LogicalTime(item.N)
 	if at <= r.base.Meta.Logical || at > r.to {
 		return nil
@@ -70,6 +76,9 @@ func (r *Range) Add(item command.Item) error {
 	notice, badNotice := change.Notice()
 	if notice.Forgotten != 0 && notice.Span(item.Key).Covers(r.span) {
 		r.forgettings = append(r.forgettings, forgetting{at, notice.Forgotten})
+		if !isLate {
+			r.latest = max(r.latest, at)
+		}
 	}
 	if err := cmp.Or(err, badNotice); err != nil || notice.Forgotten != 0 || !r.span.Contains(item.Key) {
 		return err
@@ -88,8 +97,7 @@ func (r *Range) Add(item command.Item) error {
 	return cmp.Or(err, malformed)
 }
 
-// forgotten returns how far the range had forgotten its ids when it made its last change. No change rests on what it
-// forgot later, and that may lie beyond the wall time at which a restore has stopped these keys.
+// forgotten returns how far the range had forgotten its ids at the last change or notice that the restore keeps.
 func (r *Range) forgotten() time.Duration {
 	before := r.base.Meta.Forgotten
 	for _, f := range r.forgettings {
