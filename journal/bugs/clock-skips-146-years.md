@@ -14,4 +14,7 @@ A second such skip overflowed the clock, and a hold's deadline was then negative
 
 **Wrong guess.** That a page had been packed wrongly, since only the node that had got a snapshot failed. It was merely the first to read the row.
 
-**Not done.** A range does not refuse a skip that would overflow its clock. 1b15e70e has the same reading, but makes no skips. We did not trace what it does there.
+**The guard.** A leader now refuses a merge that would take a range's clock beyond 200 years, whether by a skip or by a leap. From format 12 the range itself refuses such a skip too,
+before it stores anything: `TestASkipThatWouldOverflowTheClockIsRefused`.
+
+**Not done.** 1b15e70e has the same reading, but makes no skips. We did not trace what it does there.

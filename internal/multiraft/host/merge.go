@@ -43,6 +43,7 @@ var (
 		"try again when fewer are, or after larch upgrade finalize", ErrUnmergeable)
 	errManySectors = fmt.Errorf("%w: they have lately been made of too many others; try again in an id window",
 		ErrUnmergeable)
+	errClocksFarApart = fmt.Errorf("%w: one of their clocks would have to be moved by centuries", ErrUnmergeable)
 	// ErrMending refuses a merge soon after larch recover.
 	ErrMending = fmt.Errorf("%w: one has lately been recovered, and its lost sales could no longer be found; "+
 		"try again in a quarter of an hour", ErrUnmergeable)
@@ -161,6 +162,8 @@ func (g *group) inspect(peg *ticks.Peg, behind time.Duration, done func(error)) 
 			done(ErrMending)
 		case machine.Meta().Skipping.IsPending():
 			done(calendar.ErrSkipping)
+		case !machine.CanSkip(behind): // nor could it leap
+			done(errClocksFarApart)
 		case !isQuick && machine.Meta().Format < formats.V11:
 			done(errManyHolds)
 		case !isQuick:

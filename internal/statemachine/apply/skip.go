@@ -37,6 +37,12 @@ const (
 	cartPairBytes = 64
 )
 
+// maxClock is as far as a skip may take a range's clock. It leaves 90 years before a deadline would overflow.
+const maxClock = 200 * 365 * 24 * time.Hour
+
+// CanSkip reports whether the range's clock has room to gain so much.
+func (m *Machine) CanSkip(by time.Duration) bool { return by <= maxClock-m.meta.Clock }
+
 // SkipCommand returns the command with which the range would gain so much on its clock, to the nearest Grain.
 // It allows the steps twice the time that they should need.
 func (m *Machine) SkipCommand(by time.Duration) entry.AdminCommand {
@@ -50,6 +56,9 @@ func (m *Machine) SkipCommand(by time.Duration) entry.AdminCommand {
 // beginSkip takes an entry's Skip, whose At counts from now. It reports whether the range could.
 func (m *Machine) beginSkip(s calendar.Skip) bool {
 	isSound := s.At > 0 && s.By > 0 && s.By%calendar.Grain == 0
+	if m.meta.Format >= formats.V12 { // before that, only its leader checks
+		isSound = isSound && m.CanSkip(s.By) && s.At <= maxClock-m.meta.Clock-s.By
+	}
 	if !isSound || m.meta.Format < formats.V11 || m.meta.Skipping.IsPending() {
 		return false
 	}

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/calendar"
@@ -225,5 +227,22 @@ func TestASkipTakesSmallStepsAndAnIdleRangeAsksForThem(t *testing.T) {
 	}
 	if w.now > 4*time.Second || m.meta.Clock != w.now+time.Hour {
 		t.Errorf("the clock is %v at %v", m.meta.Clock, w.now)
+	}
+}
+
+func TestASkipThatWouldOverflowTheClockIsRefused(t *testing.T) {
+	const century = 100 * 365 * 24 * time.Hour
+	w := newSkipModel(t, 0)
+	w.switchedTo(formats.V12)
+	m := w.owner("k0")
+	w.admin(m, m.SkipCommand(century/2*3))
+	for w.now += time.Minute; m.meta.Skipping.IsPending(); w.now += time.Second {
+		w.commit(m, entry.AppendWrites(nil, w.realHeader(m), nil), nil)
+	}
+	for _, skip := range []calendar.Skip{m.SkipCommand(century / 2 * 3).Skip, {At: math.MaxInt64, By: calendar.Grain}} {
+		cmd := entry.AdminCommand{Kind: entry.Skip, Epoch: m.meta.Range.Epoch, Skip: skip}
+		if effect := w.commit(m, cmd.Append(nil, w.realHeader(m)), nil); !effect.Refused {
+			t.Fatalf("with its clock at %v, the range takes %+v", m.meta.Clock, skip)
+		}
 	}
 }
