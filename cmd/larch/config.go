@@ -45,6 +45,7 @@ func (c *configGetCmd) Run(ctx context.Context) error {
 
 type configSetCmd struct {
 	clusterFlags
+	survivalFlags
 	Name  string `arg:"" help:"The setting: id-window, history or replicas."`
 	Value string `arg:"" help:"Its new value, such as 90m, 12h or 7d; for replicas, 3 or 5."`
 }
@@ -52,6 +53,7 @@ type configSetCmd struct {
 func (c *configSetCmd) Run(ctx context.Context) error {
 	cluster := c.admin()
 	defer cluster.Close()
+	cluster.MayLessenSurvival = c.SurviveLess
 	before, after, err := cluster.ChangeSetting(ctx, c.Name, c.Value)
 	if err != nil {
 		return err

@@ -47,13 +47,19 @@ func (f nodeFlags) conclude(state directory.State, words string) error {
 	return f.print(map[string]any{"node": f.id(), "state": state.String()}, func() { fmt.Fprintln(stdout, nodeName(f.id()), words) })
 }
 
+// survivalFlags are for the verbs that are refused if ranges would survive less after them.
+type survivalFlags struct {
+	SurviveLess bool `help:"Go ahead even if the loss of one zone or region could then stop some ranges." env:"-"`
+}
+
 type drainFlags struct {
 	nodeFlags
+	survivalFlags
 	Timeout time.Duration `help:"How long to wait for the next replica to leave." default:"30s"`
 }
 
 func (f drainFlags) drain(ctx context.Context, cluster *adminclient.Client) error {
-	cluster.ProgressTimeout = f.Timeout
+	cluster.ProgressTimeout, cluster.MayLessenSurvival = f.Timeout, f.SurviveLess
 	var shown adminclient.DrainProgress
 	return cluster.Drain(ctx, f.id(), func(p adminclient.DrainProgress) {
 		if p == shown {

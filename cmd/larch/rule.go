@@ -5,9 +5,13 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 	"unicode/utf8"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchkv/larch/internal/base/keyrules"
+	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
 func init() {
@@ -29,6 +33,8 @@ type ruleView struct {
 	Together    bool     `json:"together"`
 	Home        []string `json:"home"`
 	Survive     string   `json:"survive"`
+	// MatchesNoKey is set only if that is known.
+	MatchesNoKey bool `json:"matches_no_key,omitempty"`
 }
 
 func viewOfRule(r keyrules.Rule) ruleView {
@@ -56,6 +62,7 @@ func flagsOfRule(r keyrules.Rule) string {
 
 type ruleSetCmd struct {
 	clusterFlags
+	survivalFlags
 	Prefix string `arg:"" help:"The keys' prefix, in quotes. A * stands for one segment, as in 'shop/store/*/'."`
 	// Together makes most carts one entry. It is not a default since only the operator knows which keys a cart joins.
 	// journal/rules.md has its gain.
@@ -88,11 +95,14 @@ func (c *ruleSetCmd) Run(ctx context.Context) error {
 	r, _ := c.rule() // Validate has accepted it
 	cluster := c.admin()
 	defer cluster.Close()
+	cluster.MayLessenSurvival = c.SurviveLess
 	before, err := cluster.SetRule(ctx, r)
 	if err != nil {
 		return err
 	}
-	return c.print(viewOfRule(r), func() {
+	view := viewOfRule(r)
+	view.MatchesNoKey = c.findUnmatched(ctx, r)[r.Prefix]
+	return c.print(view, func() {
 		switch was, found := before.Find(r.Prefix); {
 		case !found:
 			fmt.Fprintf(stdout, "%s now has %s.\n%s\n", legible(r.Prefix), flagsOfRule(r), howRangesFollow)
@@ -104,6 +114,9 @@ func (c *ruleSetCmd) Run(ctx context.Context) error {
 		}
 		if after, err := before.With(r); err == nil {
 			fmt.Fprint(stdout, noteOnSecondHome(after.At(r.Prefix).Placement))
+		}
+		if view.MatchesNoKey {
+			fmt.Fprintf(stdout, "No key matches %s yet, so the rule does nothing until one is written.\n", legible(r.Prefix))
 		}
 	})
 }
@@ -117,6 +130,41 @@ func noteOnSecondHome(p keyrules.Placement) string {
 		legible(p.Home[0]), legible(p.Home[1]))
 }
 
+// findUnmatched returns the prefixes of the rules that are found to match no key. Rules must be set and listed while
+// ranges are unavailable too, so a search that fails or takes long says nothing.
+func (f clusterFlags) findUnmatched(ctx context.Context, rules ...keyrules.Rule) map[string]bool {
+	const searchTime, searchesAtOnce = 2 * time.Second, 32
+	ctx, cancel := context.WithTimeout(ctx, searchTime)
+	defer cancel()
+	data, err := f.dial(ctx)
+	if err != nil {
+		return nil
+	}
+	defer data.Close()
+	seek := func(span keyspace.Span) (string, error) {
+		for row, err := range data.Scan(ctx, span.Start, span.End, 1) {
+			return row.Key, err
+		}
+		return "", nil
+	}
+	var searches errgroup.Group
+	searches.SetLimit(searchesAtOnce)
+	isUnmatched := make([]bool, len(rules))
+	for i, r := range rules {
+		searches.Go(func() error {
+			key, err := r.FirstMatch(seek)
+			isUnmatched[i] = key == "" && err == nil
+			return nil
+		})
+	}
+	_ = searches.Wait() // no search returns an error
+	unmatched := map[string]bool{}
+	for i, r := range rules {
+		unmatched[r.Prefix] = isUnmatched[i]
+	}
+	return unmatched
+}
+
 type ruleListCmd struct{ clusterFlags }
 
 func (c *ruleListCmd) Run(ctx context.Context) error {
@@ -126,9 +174,11 @@ func (c *ruleListCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	views := []ruleView{}
+	views, unmatched := []ruleView{}, c.findUnmatched(ctx, rules.Rules()...)
 	for _, r := range rules.Rules() {
-		views = append(views, viewOfRule(r))
+		view := viewOfRule(r)
+		view.MatchesNoKey = unmatched[r.Prefix]
+		views = append(views, view)
 	}
 	return c.print(views, func() {
 		if rules.IsEmpty() {
@@ -140,6 +190,11 @@ func (c *ruleListCmd) Run(ctx context.Context) error {
 			t.row(legible(r.Prefix), flagsOfRule(r))
 		}
 		t.flush()
+		for _, r := range rules.Rules() {
+			if unmatched[r.Prefix] {
+				fmt.Fprintf(stdout, "No key matches %s.\n", legible(r.Prefix))
+			}
+		}
 	})
 }
 

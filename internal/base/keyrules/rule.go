@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
 const (
@@ -121,9 +123,17 @@ func (r Rule) head() string {
 	return head
 }
 
-// match returns r's match on a key, which is empty if there is none. The result is the same for all keys from this one
-// up to, but not including, until. An empty until means no bound.
-func (r Rule) match(key string) (match, until string) {
+// A fit is how a rule fits one key, and the keys around it that the rule fits alike.
+type fit struct {
+	match string // empty if the rule does not match
+	// The keys from since up to, but not including, until have the same fit. An empty until means no bound.
+	since, until string
+	// isOpen says that the key ends within a star's segment. Some keys between since and until then have a slash there,
+	// and may match after all. The very next key may be one.
+	isOpen bool
+}
+
+func (r Rule) fit(key string) fit {
 	matched := 0
 	for rest, hasStar := r.Prefix, true; hasStar; {
 		var literal string
@@ -132,19 +142,47 @@ func (r Rule) match(key string) (match, until string) {
 		case strings.HasPrefix(key[matched:], literal):
 			matched += len(literal)
 		case key[matched:] < literal:
-			return "", key[:matched] + literal
+			return fit{since: key[:matched], until: key[:matched] + literal}
 		default:
-			return "", PrefixEnd(key[:matched])
+			return fit{since: PrefixEnd(key[:matched] + literal), until: PrefixEnd(key[:matched])}
 		}
 		if hasStar {
 			slash := strings.IndexByte(key[matched:], '/')
-			if slash < 0 { // the very next key may have one
-				return "", key + "\x00"
+			if slash < 0 {
+				return fit{since: key[:matched], until: PrefixEnd(key[:matched]), isOpen: true}
 			}
 			matched += slash + 1
 		}
 	}
-	return key[:matched], PrefixEnd(key[:matched])
+	return fit{match: key[:matched], since: key[:matched], until: PrefixEnd(key[:matched])}
+}
+
+// match returns r's match on a key, which is empty if there is none. The result is the same for all keys from this one
+// up to, but not including, until. An empty until means no bound.
+func (r Rule) match(key string) (match, until string) {
+	fit := r.fit(key)
+	if fit.isOpen {
+		return "", key + "\x00"
+	}
+	return fit.match, fit.until
+}
+
+// FirstMatch returns the first key that r matches, or "" if there is none. seek returns a span's first key, or "".
+func (r Rule) FirstMatch(seek func(keyspace.Span) (string, error)) (string, error) {
+	span := keyspace.Span{Start: r.head(), End: PrefixEnd(r.head())}
+	for {
+		key, err := seek(span)
+		if key == "" || err != nil {
+			return "", err
+		}
+		match, until := r.match(key)
+		if match != "" {
+			return key, nil
+		}
+		if span.Start = until; until == "" || !span.Contains(until) {
+			return "", nil
+		}
+	}
 }
 
 // PrefixEnd returns the first key after all those that begin with prefix. It is empty if there is none.

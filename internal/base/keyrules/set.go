@@ -113,8 +113,14 @@ func outranks(prefix, other string) bool {
 }
 
 // At returns a key's settings. Each comes from the longest matching prefix that gives it.
-func (s Set) At(key string) (settings Settings) {
-	var groupBy, homeBy, surviveBy string
+func (s Set) At(key string) Settings {
+	settings, _, _ := s.decide(key)
+	return settings
+}
+
+// decide is At, and also returns the prefixes that give the home and the survival.
+func (s Set) decide(key string) (settings Settings, homeBy, surviveBy string) {
+	var groupBy string
 	for r := range s.candidates(key) {
 		match, _ := r.match(key)
 		if match == "" {
@@ -130,25 +136,34 @@ func (s Set) At(key string) (settings Settings) {
 			settings.Survive, surviveBy = r.Survive, r.Prefix
 		}
 	}
-	return settings
+	return settings, homeBy, surviveBy
 }
-
-// Of returns the placement of a user range, which is that of its Start. The range's leader splits it until all the
-// keys that it holds have that placement: see Edge and FixedEdges.
-func (s Set) Of(span keyspace.Span) Placement { return s.At(span.Start).Placement }
 
 // SameUntil returns a later key, before which all keys have the same settings as this one. It is empty if all later
 // keys have. So a search for the keys with other settings can skip to there.
-func (s Set) SameUntil(key string) (until string) {
-	if i, _ := slices.BinarySearch(s.heads, key+"\x00"); i < len(s.heads) {
-		until = s.heads[i]
-	}
+func (s Set) SameUntil(key string) string {
+	until := s.nextHead(key)
 	for r := range s.candidates(key) {
-		if _, end := r.match(key); end != "" && (until == "" || end < until) {
-			until = end
-		}
+		_, end := r.match(key)
+		until = earlierBound(until, end)
 	}
 	return until
+}
+
+// nextHead returns the first head of a rule that sorts after a key, or "" if there is none.
+func (s Set) nextHead(key string) string {
+	if i, _ := slices.BinarySearch(s.heads, key+"\x00"); i < len(s.heads) {
+		return s.heads[i]
+	}
+	return ""
+}
+
+// earlierBound returns the earlier of two ends of spans, where "" means no bound.
+func earlierBound(a, b string) string {
+	if a == "" || b != "" && b < a {
+		return b
+	}
+	return a
 }
 
 // Edge returns where to cut between two ascending keys whose settings differ. The result is after the first, is at most

@@ -11,8 +11,8 @@ const maxListedEdges = 1024
 
 // A Survey lists the edges that some rules have between the keys of one range.
 type Survey struct {
-	// Needed are the edges at which the range must be split. Either the placement changes there, or the edge is that of
-	// a group which goes on in a neighbouring range, and so could not otherwise come together.
+	// Needed are the edges at which the range must be split. Either the placement changes there, or the edge is that
+	// of a group which goes on in a neighbouring range, and so could not otherwise come together.
 	Needed Edges
 	// Optional are the other edges of groups. The groups on both sides lie wholly in the range.
 	Optional Edges
@@ -35,17 +35,34 @@ func (v Survey) IsUniform() bool { return v.Needed.Count+v.Optional.Count == 0 }
 // Survey finds the edges within a range. seek returns the range's first key from a given one on, or "" if it has none.
 // Its arguments ascend, and it is called about once for each group, however many keys those have.
 func (s Set) Survey(span keyspace.Span, seek func(from string) string) (v Survey) {
-	last, settings := span.Start, s.At(span.Start)
+	last, settings := span.Start, s.RangeAt(span.Start)
 	// Whether an edge is needed may depend on its being the last, so each is added only when the next has been found.
 	edge, isNeeded := "", false
-	pass := func(key string) {
-		next := s.At(key)
+	step := func(key string, findEdge func(before, key string) string) {
+		next := s.RangeAt(key)
 		if !next.Equal(settings) {
 			v.add(edge, isNeeded)
 			endsPartedGroup := edge == "" && s.PartsGroup(span.Start)
-			edge, isNeeded = s.Edge(last, key), endsPartedGroup || !next.Placement.Equal(settings.Placement)
+			edge, isNeeded = findEdge(last, key), endsPartedGroup || !next.Placement.Equal(settings.Placement)
 		}
 		last, settings = key, next
+	}
+	// Confined keys need an edge where their confinement ends, whether or not any key has been written there.
+	passConfinements := func(end string) {
+		for settings.ConfinedTo() != "" {
+			gap := s.endOfConfinement(keyspace.Span{Start: last, End: end})
+			if gap == end {
+				return
+			}
+			step(gap, func(_, gap string) string { return gap })
+		}
+	}
+	pass := func(key string) {
+		if passConfinements(key + "\x00"); s.RangeAt(key).ConfinedTo() != "" {
+			step(key, s.confinementEdge)
+		} else {
+			step(key, s.Edge)
+		}
 	}
 	for from := s.SameUntil(last); from != "" && span.Contains(from); from = s.SameUntil(last) {
 		v.Seeks++
@@ -60,6 +77,7 @@ func (s Set) Survey(span keyspace.Span, seek func(from string) string) (v Survey
 		pass(max(last, justBefore(span.End)))
 		isNeeded = true
 	}
+	passConfinements(span.End)
 	v.add(edge, isNeeded)
 	return v
 }
@@ -82,8 +100,8 @@ func (s Set) PartsGroup(boundary string) bool {
 	if boundary == "" {
 		return false
 	}
-	after := s.At(boundary)
-	return after.Group != "" && !s.IsFixedEdge(boundary) && after.Equal(s.At(justBefore(boundary)))
+	after := s.RangeAt(boundary)
+	return after.Group != "" && !s.IsFixedEdge(boundary) && after.Equal(s.RangeAt(justBefore(boundary)))
 }
 
 // highBytes sorts after the rest of any prefix that it is compared with.

@@ -175,11 +175,11 @@ func (d *Directory) announce(done func()) {
 	}
 	d.UpdateNode(self.ID, func(n *Node) {
 		if n.Store.Incarnation <= self.Store.Incarnation { // a node's recorded incarnation never goes back: see doubts
-			n.Zone, n.Store, n.Mount, n.Gone = self.Zone, self.Store, self.Mount, false
+			// A forgotten flag must not undo what the ranges survive, so a zone or a region can be changed but not
+			// taken away.
+			n.Zone, n.Store, n.Mount, n.Gone = cmp.Or(self.Zone, n.Zone), self.Store, self.Mount, false
 			n.Build, n.Format = self.Build, d.cfg.FolderFormat()
 			if recordsRegions(d.Formats().Active) {
-				// A forgotten flag must not undo what the ranges survive, so a region can be changed but not taken
-				// away.
 				n.Region = cmp.Or(self.Region, n.Region)
 			}
 		}

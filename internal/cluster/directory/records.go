@@ -109,6 +109,9 @@ type Node struct {
 	Format formats.Version
 	// Region is empty if the node was given none, and in a cluster whose active version is before V11.
 	Region string
+	// Dispensable says that the node is draining, and is to be emptied even if ranges then survive less. It is an
+	// operator's word, and is recorded only from V12 on.
+	Dispensable bool
 }
 
 // The tags of a Node's optional fields.
@@ -116,8 +119,9 @@ const (
 	nodeBuildTag byte = iota + 32
 	nodeFormatTag
 
-	nodeMountTag  byte = 1
-	nodeRegionTag byte = 2
+	nodeMountTag       byte = 1
+	nodeRegionTag      byte = 2
+	nodeDispensableTag byte = 3
 )
 
 // InService reports whether n should hold replicas.
@@ -149,6 +153,7 @@ func (n Node) appendOptional(b []byte) []byte {
 	b, start := wire.BeginOptional(b)
 	b = wire.OptionalBytes(b, nodeMountTag, n.Mount)
 	b = wire.OptionalBytes(b, nodeRegionTag, n.Region)
+	b = wire.OptionalFlag(b, nodeDispensableTag, n.Dispensable)
 	b = wire.OptionalUint(b, nodeBuildTag, n.Build)
 	b = wire.OptionalUint(b, nodeFormatTag, n.Format)
 	return wire.EndOptional(b, start)
@@ -161,6 +166,8 @@ func (n *Node) readOptional(r *wire.Reader) {
 			n.Mount = r.Text()
 		case nodeRegionTag:
 			n.Region = r.Text()
+		case nodeDispensableTag:
+			n.Dispensable = true
 		case nodeBuildTag:
 			n.Build = formats.Build(r.Uint())
 		case nodeFormatTag:
@@ -231,7 +238,9 @@ type Fleet struct {
 	Copysets []Copyset
 
 	Rules        keyrules.Set
-	RulesVersion int64 // changes whenever the Rules do; zero until the first is set
+	RulesVersion int64  // changes whenever the Rules do; zero until the first is set
+	EncodedRules string // as their record has them, even if that cannot be read
+	RulesErr     error  // why the record of the rules cannot be read; Rules is then empty
 
 	moved map[keyspace.NodeID]string // see addresses
 }

@@ -14,17 +14,13 @@ func (c *Cache) Replicas() (replicas int, version int64) {
 	return parseSettings(rec).Replicas, rec.Epoch
 }
 
-// CheckReplicas says why the fleet cannot change to so many replicas of each range, in words for an operator.
+// CheckReplicas says why the fleet cannot change to so many replicas of each range, in words for an operator. An error
+// that is ErrSurvivesLess is the only objection.
 func (f *Fleet) CheckReplicas(replicas int) error {
-	// A range can lose a zone if that has only a minority of its replicas.
-	minority, nodes, places, zones := replicas/2, 0, 0, map[string]int{}
+	nodes := 0
 	for _, n := range f.Nodes {
-		if !n.InService() {
-			continue
-		}
-		nodes++
-		if zones[n.FailureZone()]++; zones[n.FailureZone()] <= minority {
-			places++
+		if n.InService() {
+			nodes++
 		}
 	}
 	switch {
@@ -38,9 +34,11 @@ func (f *Fleet) CheckReplicas(replicas int) error {
 	case replicas < f.Replicas:
 	case nodes < replicas:
 		return fmt.Errorf("%d replicas need %[1]d nodes, and only %d are in service; add nodes first", replicas, nodes)
-	case len(zones) >= f.Replicas && places < replicas:
-		return fmt.Errorf("one zone would have most of each range's %d replicas, so the cluster could no longer "+
-			"do without it; first add %d more to the nodes of the smaller zones", replicas, replicas-places)
+	}
+	staying := f.counting(func(n Node) bool { return n.State == Active })
+	_, already := staying.unmetRule(f.Replicas)
+	if prefix, why := staying.unmetRule(replicas); why != nil && already == nil {
+		return fmt.Errorf("the rule for %q could then not be met: %w", prefix, why)
 	}
 	return f.checkSurvival(replicas)
 }

@@ -23,10 +23,13 @@ var (
 		"and run larch upgrade finalize", formats.V11)
 )
 
+// takeRules goes on without rules if their record cannot be read. No answer depends on rules, and without them every
+// range has the strictest demand. RulesErr keeps that from going unnoticed.
 func (f *Fleet) takeRules(rec command.Record) {
-	// Only this file writes the record. No answer depends on rules, so an unreadable record counts as none.
-	f.Rules, _ = keyrules.Decode(rec.Value)
-	f.RulesVersion = rec.Epoch
+	f.RulesVersion, f.EncodedRules = rec.Epoch, rec.Value
+	if f.Rules, f.RulesErr = keyrules.Decode(rec.Value); f.RulesErr != nil {
+		f.RulesErr = fmt.Errorf("the cluster's rules cannot be read, so no range follows them (%w)", f.RulesErr)
+	}
 }
 
 // InheritRules returns the fleet's rules with those of a backup, and a sentence for each that it could not take whole.
@@ -35,15 +38,22 @@ func (f *Fleet) InheritRules(others keyrules.Set) (_ keyrules.Set, notes []strin
 	inherited := *f
 	take := func(r keyrules.Rule) error {
 		next, err := inherited.Rules.With(r)
-		if err = cmp.Or(err, inherited.CheckRuleChange(next, r.Prefix)); err == nil {
-			inherited.Rules = next
+		if err = cmp.Or(err, inherited.CheckRuleChange(next, r.Prefix)); err != nil && !errors.Is(err, ErrSurvivesLess) {
+			return err
 		}
-		return err
+		inherited.Rules = next
+		return nil
 	}
-	for _, r := range others.Rules() { // a prefix comes before the longer ones, which may rely on its settings
-		if _, hasOwn := f.Rules.Find(r.Prefix); hasOwn {
-			continue
-		}
+	// A rule may be valid only beside another, so those that are refused are tried again while any other is taken.
+	left := slices.DeleteFunc(slices.Clone(others.Rules()), func(r keyrules.Rule) bool {
+		_, hasOwn := f.Rules.Find(r.Prefix)
+		return hasOwn
+	})
+	for tried := len(left) + 1; len(left) < tried; {
+		tried = len(left)
+		left = slices.DeleteFunc(left, func(r keyrules.Rule) bool { return take(r) == nil })
+	}
+	for _, r := range left {
 		if err := take(r); err != nil {
 			lost := "is left out"
 			if r.Together && take(keyrules.Rule{Prefix: r.Prefix, Together: true}) == nil {

@@ -14,8 +14,8 @@ import (
 
 // This file says which homes and which survival a fleet's nodes can give. Package placement then gives them.
 
-// Regions has the nodes of each region, but for those that have been removed. A node that is away or draining still
-// counts, so no outage changes what a range must survive.
+// Regions has the nodes of each region, but for those that are removed or Dispensable. A node that is away or draining
+// still counts, so no outage changes what a range must survive.
 type Regions map[string][]Node
 
 // Regions returns nil until every node that may hold a range has a region. Otherwise the first few nodes to be given
@@ -24,7 +24,7 @@ func (f *Fleet) Regions() Regions {
 	var regions Regions
 	for _, n := range f.Nodes {
 		switch {
-		case n.State == Removed:
+		case n.State == Removed || n.Dispensable:
 		case n.Region != "":
 			if regions == nil {
 				regions = Regions{}
@@ -110,9 +110,11 @@ func placementUnder(rules keyrules.Set, r keyrules.Rule) keyrules.Placement {
 // CheckRuleChange says why the fleet's nodes could not meet the homes and the survival that next asks for, in words for
 // an operator. next is the fleet's rules after the one with this prefix has been set or removed.
 //
-// What the change leaves as it was is not judged, so one rule that can no longer be met does not bar all others.
+// What the change leaves as it was is not judged, so one rule that can no longer be met does not bar all others. Nodes
+// that are draining do not count. An error that is ErrSurvivesLess is the only objection.
 func (f *Fleet) CheckRuleChange(next keyrules.Set, prefix string) error {
-	regions := f.Regions()
+	staying := f.counting(func(n Node) bool { return n.State == Active })
+	regions := staying.Regions()
 	for _, r := range next.Rules() {
 		p := placementUnder(next, r)
 		isSetAnew := r.Prefix == prefix && !r.Placement.IsZero()
@@ -130,6 +132,10 @@ func (f *Fleet) CheckRuleChange(next keyrules.Set, prefix string) error {
 			return fmt.Errorf("the keys under %q would have --survive zone from %q and their --home from %q, and %w; "+
 				"first give them a rule of their own", c.Prefix, c.A.Prefix, c.B.Prefix, why)
 		}
+	}
+	set, _ := next.Find(prefix)
+	if why := staying.Survivability().checkMajorityAtHome(set.Placement); why != nil {
+		return fmt.Errorf("%w; first add nodes there, or %w", why, ErrSurvivesLess)
 	}
 	return nil
 }
@@ -168,19 +174,6 @@ func (f *Fleet) unmetRule(replicas int) (prefix string, why error) {
 	return "", nil
 }
 
-// checkSurvival says what the ranges would cease to survive, if they had so many replicas.
-func (f *Fleet) checkSurvival(replicas int) error {
-	if regions := f.Regions(); regions.CanSurviveRegion(f.Replicas) && !regions.CanSurviveRegion(replicas) {
-		return fmt.Errorf("one region would have most of each range's %d replicas, so the cluster could no longer "+
-			"do without it; first add nodes to the smaller regions", replicas)
-	}
-	_, already := f.unmetRule(f.Replicas)
-	if prefix, why := f.unmetRule(replicas); why != nil && already == nil {
-		return fmt.Errorf("the rule for %q could then not be met: %w", prefix, why)
-	}
-	return nil
-}
-
 // A Shortfall is a way in which a fleet cannot place its ranges as it is asked to. Its words are for an operator.
 type Shortfall struct{ Why, Advice string }
 
@@ -192,12 +185,24 @@ func (f *Fleet) Shortfalls() (all []Shortfall) {
 			Advice: "add nodes, or change the rule",
 		})
 	}
-	regions := f.Regions()
-	if len(regions) >= 3 && f.Replicas > 1 && !regions.CanSurviveRegion(f.Replicas) {
+	if f.RulesErr != nil {
+		all = append(all, Shortfall{Why: f.RulesErr.Error(), Advice: "set them all again, the first with --survive-less"})
+	}
+	s := f.Survivability()
+	regions := s.regions
+	if len(regions) >= 3 && f.Replicas > 1 && !s.spread.SurvivesRegion {
 		all = append(all, Shortfall{
 			Why:    "one region holds most of each range's replicas, so its loss would stop them",
 			Advice: "add nodes to the smaller regions",
 		})
+	}
+	for _, r := range f.Rules.Rules() {
+		if why := s.checkMajorityAtHome(r.Placement); why != nil {
+			all = append(all, Shortfall{
+				Why: fmt.Sprintf("for the rule for %q, %v", r.Prefix, why), Advice: "add nodes there, or change the rule",
+			})
+			break
+		}
 	}
 	hasRegion := func(n Node) bool { return n.State != Removed && n.Region != "" }
 	lacking := slices.IndexFunc(f.Nodes, func(n Node) bool { return n.State == Active && n.Region == "" })
@@ -217,10 +222,10 @@ func (f *Fleet) Shortfalls() (all []Shortfall) {
 // HomeRank returns how far down a range's homes a node's region is. It is zero for the first home, and for every node
 // if the range has no home.
 func (f *Fleet) HomeRank(d *keyspace.Descriptor, id keyspace.NodeID) int {
-	homes := f.PlacementOf(d).Home
-	if len(homes) == 0 {
+	if f.Rules.IsEmpty() || d.IsDirectory() {
 		return 0
 	}
+	homes := f.Rules.At(d.Start).Home // as in PlacementOf, which would also look at the rest of the span
 	n, _ := f.Node(id)
 	if rank := slices.Index(homes, n.Region); rank >= 0 {
 		return rank

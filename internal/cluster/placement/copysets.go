@@ -80,14 +80,13 @@ func newDraft(f *directory.Fleet, nodes []directory.Node) *draft {
 	if d.size > 1 {
 		d.quota = max(neighbours/(d.size-1), leastQuota)
 	}
-	// A region may have any minority, so that a home can have a pair of five.
-	d.perRegion = max(fewestPerDomain(nodes, directory.Node.RegionName, d.size), d.size/2)
+	d.perRegion = directory.MostPerRegion(nodes, d.size)
 	byRegion, perZone, numbers := map[string][]directory.Node{}, map[string]int{}, map[string]int{}
 	for _, n := range nodes {
 		byRegion[n.Region] = append(byRegion[n.Region], n)
 	}
 	for region, own := range byRegion {
-		perZone[region] = fewestPerDomain(own, directory.Node.FailureZone, min(d.perRegion, len(own)))
+		perZone[region] = directory.FewestPerDomain(own, directory.Node.FailureZone, min(d.perRegion, len(own)))
 	}
 	for _, n := range nodes {
 		if numbers[n.FailureZone()] == 0 {
@@ -97,16 +96,6 @@ func newDraft(f *directory.Fleet, nodes []directory.Node) *draft {
 		d.zone[n.ID], d.region[n.ID], d.perZone[n.ID] = numbers[n.FailureZone()], n.Region, perZone[n.Region]
 	}
 	return d
-}
-
-// fewestPerDomain returns how many of a set's places one region or zone must be allowed, for the nodes to fill them
-// all.
-func fewestPerDomain(nodes []directory.Node, domainOf func(directory.Node) string, places int) int {
-	most := 1
-	for directory.Places(nodes, domainOf, most) < places {
-		most++
-	}
-	return most
 }
 
 // adopt keeps what it can of each old set, and fills the gaps.

@@ -1,11 +1,12 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 )
@@ -13,30 +14,30 @@ import (
 // This file says where the rules allow a range to be. The aims rank in this order, and none undoes a move that was made
 // for an earlier one: what the range must survive, the health of its leader, its home, and balance.
 
-// demand is what a range's placement comes to in one Layout. A rule that cannot be met is met as far as it can be.
+// demand is a range's directory.Demand, and the copysets of one Layout that it allows.
 type demand struct {
 	*Layout
-	within string // the one region that has all its replicas; empty if it is spread
-	wish   wish   // if it is spread
+	directory.Demand
+	wish wish // if it is spread
 }
 
 func homesKey(homes []string) string { return strings.Join(homes, ",") }
 
 func (l *Layout) demandOf(d *keyspace.Descriptor) demand {
 	p := l.Fleet.PlacementOf(d)
-	if len(p.Home) == 0 {
-		return demand{Layout: l}
-	}
-	if p.Survive == keyrules.SurviveZone && l.hasLocalSets[p.Home[0]] {
-		return demand{Layout: l, within: p.Home[0]}
-	}
-	return demand{Layout: l, wish: l.wishes[homesKey(p.Home)]}
+	return demand{Layout: l, Demand: l.survivability.Demand(p), wish: l.wishes[homesKey(p.Home)]}
+}
+
+// Allowed returns the copysets that a range may be on.
+func (l *Layout) Allowed(d *keyspace.Descriptor) []Copyset {
+	demand := l.demandOf(d)
+	return slices.DeleteFunc(slices.Clone(l.Sets), func(set Copyset) bool { return !demand.allows(set) })
 }
 
 // allows reports whether the range may be on one of the Layout's sets.
 func (d demand) allows(set Copyset) bool {
-	if d.within != "" {
-		return d.countIn(set, d.within) == len(set)
+	if d.Within != "" {
+		return d.countIn(set, d.Within) == len(set)
 	}
 	for region, places := range d.wish {
 		if d.countIn(set, region) < places {
@@ -44,24 +45,6 @@ func (d demand) allows(set Copyset) bool {
 		}
 	}
 	return len(d.isLocal) == 0 || !d.isLocal[keyOf(set)]
-}
-
-// isSurvivedBy reports whether some voters would keep a majority through any loss that the range must survive.
-func (d demand) isSurvivedBy(voters Copyset) bool {
-	domainOf := directory.Node.RegionName
-	switch {
-	case d.within != "" && d.countIn(voters, d.within) < len(voters):
-		return false
-	case d.within != "":
-		domainOf = directory.Node.FailureZone
-	case !d.survivesRegion:
-		return true
-	}
-	nodes := make([]directory.Node, len(voters))
-	for i, id := range voters {
-		nodes[i], _ = d.Fleet.Node(id)
-	}
-	return directory.Places(nodes, domainOf, len(voters)/2) == len(voters)
 }
 
 func (l *Layout) regionOf(id keyspace.NodeID) string {
@@ -78,38 +61,71 @@ func (l *Layout) countIn(nodes Copyset, region string) (n int) {
 	return n
 }
 
-// mayVote reports whether r may have these voters next. Once no region or zone has a majority that it should not have,
-// no step gives it one. A range that is short of voters is held to that too.
+// mayVote reports whether r may have these voters next. Once a range meets the binding part of its demand, no step
+// undoes that. A range that is short of voters is held to that too.
 func (l *Layout) mayVote(r *Range, voters Copyset) bool {
-	d := l.demandOf(r.Descriptor)
-	return d.isSurvivedBy(voters) || !d.isSurvivedBy(r.StayingVoters())
+	return keeps(l.survivability.DemandOf(r.Descriptor).Binding(), r, voters)
+}
+
+// keeps reports whether some voters meet a demand, or r's own do not meet it either.
+func keeps(d directory.Demand, r *Range, voters Copyset) bool {
+	return d.Check(voters) == nil || d.Check(r.StayingVoters()) != nil
 }
 
 var (
 	errMisplaced    = errors.New("its replicas have yet to move to the regions in which they belong")
 	errAwayFromHome = errors.New("it has yet to be led from its home")
+	errLedByLeaver  = errors.New("it has yet to be led by a node that is not draining")
 )
 
 // Misplacement says why r is not where the regions and the rules want it, or returns nil.
 func (v *View) Misplacement(r *Range) error {
-	if err := v.regions.Check(v.Fleet.PlacementOf(r.Descriptor), v.Fleet.Replicas); err != nil || v.regions == nil {
+	err := cmp.Or(v.Fleet.RulesErr, v.regions.Check(v.Fleet.PlacementOf(r.Descriptor), v.Fleet.Replicas))
+	if err != nil || v.regions == nil {
 		return err
 	}
 	d, voters := v.demandOf(r.Descriptor), r.StayingVoters()
-	if len(voters) > maxReplicas || !d.allows(voters) || !d.isSurvivedBy(voters) {
+	if len(voters) > maxReplicas || !d.allows(voters) || d.Binding().Check(voters) != nil {
 		return errMisplaced
 	}
-	shouldLead := func(id keyspace.NodeID) bool {
+	for _, id := range voters {
 		entry, _ := v.Fleet.Node(id)
-		return v.isNearerHome(r, id) && !v.isFull(id) && entry.State != directory.Draining
-	}
-	if slices.ContainsFunc(voters, shouldLead) {
-		return errAwayFromHome
+		switch {
+		case !v.hadBetterLead(r, id) || v.isFull(id) || entry.State == directory.Draining:
+		case v.isKeptWhileDraining():
+			return errLedByLeaver
+		default:
+			return fmt.Errorf("%w, where n%d %s", errAwayFromHome, id, v.whyNotLeading(r, id))
+		}
 	}
 	return nil
 }
 
-// isNearerHome reports whether r's rule had rather have a node lead it than this one.
-func (v *View) isNearerHome(r *Range, id keyspace.NodeID) bool {
-	return v.Fleet.HomeRank(r.Descriptor, id) < v.Fleet.HomeRank(r.Descriptor, v.Self)
+// whyNotLeading says what keeps Homeward from choosing a voter.
+func (v *View) whyNotLeading(r *Range, id keyspace.NodeID) string {
+	switch n := v.Nodes[id]; {
+	case n == nil || n.Down:
+		return "does not answer"
+	case v.pressed(id):
+		return "has more work than it can do"
+	case n.Slow:
+		return "is slow"
+	case n.Closed:
+		return "is stopping, or has only just come back"
+	case !v.works(r, id):
+		return "is behind"
+	}
+	return "takes it once it has been well for some seconds, and has the range in memory"
+}
+
+// hadBetterLead reports whether another node should lead r in place of this one, whatever their loads.
+func (v *View) hadBetterLead(r *Range, id keyspace.NodeID) bool {
+	return v.isKeptWhileDraining() || v.Fleet.HomeRank(r.Descriptor, id) < v.Fleet.HomeRank(r.Descriptor, v.Self)
+}
+
+// isKeptWhileDraining reports whether this node is draining, and yet cannot be spared. Its leaderships would otherwise
+// stay for as long as its replicas do.
+func (v *View) isKeptWhileDraining() bool {
+	self, _ := v.Fleet.Node(v.Self)
+	return self.State == directory.Draining && len(v.Of(v.Self)) > 0
 }

@@ -101,12 +101,12 @@ func (b *Balancer) Heir(r *Range, suits func(keyspace.NodeID) bool) (best keyspa
 	return best
 }
 
-// Homeward is Heir, among the nodes that are nearer to r's home than this one, have room, and are steady.
+// Homeward is Heir, among the nodes that had better lead r than this one, have room, and are steady.
 func (b *Balancer) Homeward(r *Range, isSteady func(keyspace.NodeID) bool) keyspace.NodeID {
-	if !b.hasHomes() {
+	if !b.hasHomes() && !b.isKeptWhileDraining() {
 		return 0
 	}
-	return b.Heir(r, func(id keyspace.NodeID) bool { return b.isNearerHome(r, id) && !b.pressed(id) && isSteady(id) })
+	return b.Heir(r, func(id keyspace.NodeID) bool { return b.hadBetterLead(r, id) && !b.pressed(id) && isSteady(id) })
 }
 
 // BetterLeader returns the voter that had best lead a Settled range for the sake of balance, and how much that would

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 )
@@ -13,7 +12,7 @@ import (
 type pools struct {
 	// spread is for the ranges that are spread over the regions. Its nodes have no region, if regions do not count yet.
 	spread []directory.Node
-	// local has a pool for each region in which a rule may keep all of a range's replicas.
+	// local has a pool for each region in which the rules keep all of a range's replicas.
 	local map[string][]directory.Node
 }
 
@@ -23,7 +22,7 @@ func poolsOf(f *directory.Fleet, regions directory.Regions) pools {
 		if regions == nil {
 			n.Region = ""
 		}
-		if n.State != directory.Removed && (regions == nil || n.Region != "") {
+		if n.State != directory.Removed && !n.Dispensable && (regions == nil || n.Region != "") {
 			nodes = append(nodes, n)
 		}
 	}
@@ -32,14 +31,10 @@ func poolsOf(f *directory.Fleet, regions directory.Regions) pools {
 		perRegion = f.Replicas / 2
 	}
 	p := pools{spread: candidates(f, nodes, directory.Node.RegionName, perRegion), local: map[string][]directory.Node{}}
-	// A home and --survive zone can come from different rules, so any first home may be such a region.
-	rules := f.Rules.Rules()
-	if !slices.ContainsFunc(rules, func(r keyrules.Rule) bool { return r.Survive == keyrules.SurviveZone }) {
-		return p
-	}
-	for _, r := range rules {
-		if len(r.Home) > 0 && p.local[r.Home[0]] == nil && regions.CanSurviveZone(r.Home[0], f.Replicas) {
-			p.local[r.Home[0]] = candidates(f, regions[r.Home[0]], directory.Node.FailureZone, f.Replicas/2)
+	for _, placement := range f.Rules.Placements() {
+		region := placement.ConfinedTo()
+		if p.local[region] == nil && regions.CanSurviveZone(region, f.Replicas) {
+			p.local[region] = candidates(f, regions[region], directory.Node.FailureZone, f.Replicas/2)
 		}
 	}
 	return p
@@ -89,9 +84,9 @@ func Spares(f *directory.Fleet, id keyspace.NodeID) bool {
 	return !slices.ContainsFunc(p.spread, isIt) && !slices.ContainsFunc(p.local[n.Region], isIt)
 }
 
-// IsNeededForSurvival reports whether a node would keep its replicas if it were drained, among regions. It takes the
-// nodes that are away to come back.
-func IsNeededForSurvival(f *directory.Fleet, id keyspace.NodeID) bool {
+// WouldSpare reports whether a node would lose its replicas if it were drained. It takes the nodes that are away to
+// come back.
+func WouldSpare(f *directory.Fleet, id keyspace.NodeID) bool {
 	drained := *f
 	drained.Nodes = slices.Clone(f.Nodes)
 	for i, n := range drained.Nodes {
@@ -99,5 +94,5 @@ func IsNeededForSurvival(f *directory.Fleet, id keyspace.NodeID) bool {
 			drained.Nodes[i].State = directory.Draining
 		}
 	}
-	return f.Regions() != nil && !Spares(&drained, id)
+	return Spares(&drained, id)
 }

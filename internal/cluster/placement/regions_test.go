@@ -1,16 +1,17 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 var regionNames = []string{"east", "central", "west", "north", "south"}
@@ -53,7 +54,7 @@ func keptIn(region string) keyrules.Placement {
 // under returns a range on a copyset, under one of the rules that ruled has made.
 func under(rule int, set Copyset) *Range {
 	d := on(2, set)
-	d.Start = fmt.Sprint(rule, "/")
+	d.Start, d.End = fmt.Sprint(rule, "/"), fmt.Sprint(rule, "0")
 	return &Range{Descriptor: d, Weight: Weight{Count: 1}}
 }
 
@@ -123,7 +124,7 @@ func TestCopysetsGiveEveryRuleWhatItAsksWhileNodesComeAndGo(t *testing.T) {
 
 func TestTheLastNodeOfARegionIsNotSparedUntilAnotherCanTakeItsPlace(t *testing.T) {
 	f := published(regionalFleet(3, 3, 3, 1))
-	if !IsNeededForSurvival(f, 3) || IsNeededForSurvival(f, 2) {
+	if f.CheckLeaving(3) == nil || f.CheckLeaving(2) != nil {
 		t.Error("the west's one node is not the only one that is needed")
 	}
 	f = published(altered(f, 3, func(n *directory.Node) { n.State = directory.Draining }))
@@ -215,14 +216,14 @@ func TestARangeDoesNotWaitForAHomeThatIsDraining(t *testing.T) {
 	for state, want := range map[directory.State]error{directory.Active: errAwayFromHome, directory.Draining: nil} {
 		f := ruled(regionalFleet(3, 1, 1, 1), homeIn("west", "central"))
 		f.Nodes[2].State = state
-		if got := wholeView(f, 2).Misplacement(under(0, Copyset{1, 2, 3})); got != want {
+		if got := wholeView(f, 2).Misplacement(under(0, Copyset{1, 2, 3})); !errors.Is(got, want) {
 			t.Errorf("with its first home %v, a range that is led from its second has the obstacle %v", state, got)
 		}
 	}
 }
 
 // A range that may not go home must either count as following its rule, or have an obstacle that says why.
-func TestKnownIssueARangeWaitsUnexplainedForAHomeThatIsPressed(t *testing.T) {
+func TestARangeThatWaitsForAHomeThatIsPressedNamesTheNode(t *testing.T) {
 	homeward := func(strain Strain) (keyspace.NodeID, error) {
 		v, r := wholeView(ruled(regionalFleet(3, 1, 1, 1), homeIn("west", "central")), 2), under(0, Copyset{1, 2, 3})
 		v.Nodes[3].Strain = strain
@@ -231,9 +232,16 @@ func TestKnownIssueARangeWaitsUnexplainedForAHomeThatIsPressed(t *testing.T) {
 	if to, _ := homeward(AtEase); to != 3 {
 		t.Fatalf("with its home at ease, the range would be led by n%d", to)
 	}
-	var shown error
-	if to, obstacle := homeward(Pressed); to == 0 && obstacle == errAwayFromHome {
-		shown = fmt.Errorf("the range stays where it is, and says only that %w", obstacle)
+	if to, obstacle := homeward(Pressed); to != 0 || !strings.Contains(fmt.Sprint(obstacle), "n3 has more work") {
+		t.Errorf("with its home pressed, the range would be led by n%d, and says that %v", to, obstacle)
 	}
-	knownissue.Expect(t, "busy-home-stays-unled", shown)
+}
+
+func TestADrainingNodeThatCannotBeSparedGivesUpItsLeaderships(t *testing.T) {
+	f := ruled(regionalFleet(3, 1, 1, 1), homeIn("west", "central"))
+	f.Nodes[2].State = directory.Draining
+	v, r := wholeView(f, 3), under(0, Copyset{1, 2, 3})
+	if to := NewBalancer(v).Homeward(r, func(keyspace.NodeID) bool { return true }); to != 2 || v.Misplacement(r) == nil {
+		t.Errorf("the range would be led by n%d, and has the obstacle %v", to, v.Misplacement(r))
+	}
 }

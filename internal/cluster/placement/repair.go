@@ -9,7 +9,7 @@ import (
 // Destination returns the copyset that a range which is not Settled should be on: of those that its rules allow, the
 // one that it is nearest to. So a move that lost its leader is undone if the new voters have yet to be named, and
 // finished if they have been. If no copyset can take the range, it returns its present voters, and more if those are
-// very few.
+// too few.
 func (v *View) Destination(r *Range) Copyset {
 	if r.IsJoint() {
 		return r.unbroken(r.StayingVoters())
@@ -30,32 +30,76 @@ func (v *View) Destination(r *Range) Copyset {
 	}
 	if best == nil {
 		// Start at a place of the range's own, so that a node's ranges do not all go one way.
-		allowed := slices.DeleteFunc(slices.Clone(v.Sets), func(set Copyset) bool { return !demand.allows(set) })
+		allowed := v.Allowed(r.Descriptor)
 		start := int(scramble(v.Self, int(r.ID)) % uint64(max(len(allowed), 1)))
-		consider(allowed[start:min(start+neighbours, len(allowed))])
+		for some := range slices.Chunk(slices.Concat(allowed[start:], allowed[:start]), neighbours) {
+			if consider(some); best != nil {
+				break
+			}
+		}
 	}
 	if best != nil {
 		return best
 	}
-	return v.widen(r, r.StayingVoters())
+	return v.widen(r)
 }
 
-// widen adds to a range's voters, if they are no majority of what it should have, as many
-// of one copyset's nodes as will take it. Otherwise a reformed range would have one copy for as long as any node is away.
-func (v *View) widen(r *Range, voters Copyset) Copyset {
+// widen returns r's voters, and any nodes that will make up for those that it lacks. Otherwise a recovered range would
+// have one copy for as long as every copyset has a node that is away.
+//
+// If the voters are no majority of what r should have, a worse place is better than none. Otherwise r can wait for the
+// copysets to be mended, and gives up no part of its demand.
+func (v *View) widen(r *Range) Copyset {
+	voters, demand := r.StayingVoters(), v.survivability.DemandOf(r.Descriptor)
+	if len(voters) <= v.Fleet.Replicas/2 {
+		demand = demand.Binding()
+	}
 	widest := voters
-	for _, set := range v.Of(v.Self) {
-		wider := slices.Clone(voters)
-		for _, id := range set {
-			if _, member := r.On(id); !slices.Contains(wider, id) && len(wider) < v.Fleet.Replicas && !v.down(id) && (member || !v.refuses(id)) {
-				wider = with(wider, id)
-			}
+	for wider := voters; len(wider) < v.Fleet.Replicas; {
+		id := v.bestAddition(r, wider)
+		if id == 0 {
+			break
 		}
-		if len(voters) <= v.Fleet.Replicas/2 && len(wider) > len(widest) {
+		// Only a range that has four voters may stay at four: see fewestVoters.
+		if wider = with(wider, id); len(wider) != 4 && keeps(demand, r, wider) {
 			widest = wider
 		}
 	}
 	return widest
+}
+
+// bestAddition returns the node that had best vote beside some others, or zero if no node can. It prefers one that is
+// known to be up, then the region and the zone that have the fewest, and then one that is a learner already.
+func (v *View) bestAddition(r *Range, voters Copyset) (best keyspace.NodeID) {
+	within := v.survivability.DemandOf(r.Descriptor).Within
+	var bestRank [6]uint64
+	for _, n := range v.Fleet.Nodes {
+		_, isMember := r.On(n.ID)
+		if !n.InService() || slices.Contains(voters, n.ID) || v.down(n.ID) || !isMember && v.refuses(n.ID) {
+			continue
+		}
+		var inRegion, inZone uint64
+		for _, id := range voters {
+			other, _ := v.Fleet.Node(id)
+			inRegion += oneIf(other.Region == n.Region)
+			inZone += oneIf(other.FailureZone() == n.FailureZone())
+		}
+		rank := [6]uint64{
+			oneIf(v.Nodes[n.ID] == nil && !isMember), oneIf(within != "" && n.Region != within),
+			inRegion, inZone, oneIf(!isMember), scramble(n.ID, int(r.ID)),
+		}
+		if best == 0 || slices.Compare(rank[:], bestRank[:]) < 0 {
+			best, bestRank = n.ID, rank
+		}
+	}
+	return best
+}
+
+func oneIf(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
 }
 
 // nearness ranks a copyset as a destination for r: by the replicas already there, then
@@ -63,6 +107,7 @@ func (v *View) widen(r *Range, voters Copyset) Copyset {
 func (v *View) nearness(r *Range, set Copyset) (rank [3]float64, viable bool) {
 	for _, id := range set {
 		switch m, member := r.On(id); {
+		case r.isBroken(id) && !v.down(id): // its node must be sent the range again
 		case member && !m.Learner && !v.down(id):
 			rank[0] += 4
 		case member && !m.Learner:

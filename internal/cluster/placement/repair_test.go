@@ -13,7 +13,7 @@ type ids = []keyspace.NodeID
 
 // viewOf returns node 1's view of six nodes, with copysets of the test's choosing.
 func viewOf(down ids, sets ...Copyset) *View {
-	l := &Layout{Fleet: fleetOf(3, 6)}
+	l := NewLayout(fleetOf(3, 6))
 	l.index(sets)
 	v := &View{Layout: l, Self: 1, Nodes: map[keyspace.NodeID]*Node{}}
 	for _, n := range l.Fleet.Nodes {

@@ -81,16 +81,40 @@ func (v *View) DropBroken(r *Range) Action {
 			return changeVoters(voters)
 		}
 	}
+	if v.canOutgrowBroken(r) {
+		return Action{}
+	}
+	// The broken voter is all that keeps some region or zone from having the majority, and only its own node can take
+	// its place. So one of that majority steps down with it. No write then depends on that region or zone alone.
+	idle := slices.DeleteFunc(slices.Clone(others), func(id keyspace.NodeID) bool { return v.works(r, id) })
+	for _, id := range slices.Concat(idle, others) {
+		voters := without(others, id)
+		if id != v.Self && v.mayVote(r, voters) && len(v.working(r, voters)) > len(voters)/2 {
+			return changeVoters(voters)
+		}
+	}
 	return Action{}
+}
+
+// canOutgrowBroken reports whether r can get other voters before its broken ones leave.
+func (v *View) canOutgrowBroken(r *Range) bool {
+	to, voters := v.Destination(r), r.StayingVoters()
+	if !slices.ContainsFunc(to, r.isBroken) {
+		return true
+	}
+	return len(voters) < v.fewestVoters(r) && slices.ContainsFunc(to, func(id keyspace.NodeID) bool {
+		return !slices.Contains(voters, id) && v.mayVote(r, with(voters, id))
+	})
 }
 
 // catchUp makes each node of a copyset a voter, or a learner that works.
 func (v *View) catchUp(r *Range, to Copyset) (pending Action) {
 	var ready, broken keyspace.NodeID
 	isShort := r.Voters() < v.fewestVoters(r)
+	hasMajority := len(v.working(r, r.StayingVoters())) > r.Voters()/2 // without one, no broken voter can leave yet
 	for _, id := range to {
 		switch m, member := r.On(id); {
-		case member && !m.Learner && !(isShort && r.isBroken(id)):
+		case member && !m.Learner && !(hasMajority && r.isBroken(id)):
 		case v.down(id):
 			return Stuck.On(id)
 		case !member:
@@ -143,16 +167,17 @@ func (v *View) working(r *Range, nodes Copyset) Copyset {
 }
 
 // enterJoint begins to make some members the voters. Those of them that are learners have caught up.
-// If another of them does not work, that is worth doing only to be rid of a voter that is down.
+// If another of them does not work, that is worth doing only to gain a voter, or to be rid of one that is of no use.
 func (v *View) enterJoint(r *Range, voters Copyset) Action {
 	a := changeVoters(voters)
 	joint, err := r.With(a.Change)
 	if err != nil {
 		return Action{} // they are the voters already
 	}
-	dropsDead := slices.ContainsFunc(joint.Members, func(m keyspace.Member) bool { return m.Leaving && v.down(m.Node) })
+	isUseless := func(m keyspace.Member) bool { return m.Leaving && (v.down(m.Node) || r.isBroken(m.Node)) }
+	gains := len(voters) > r.Voters() || slices.ContainsFunc(joint.Members, isUseless)
 	losesNothing := len(v.working(r, voters)) >= len(v.working(r, r.StayingVoters()))
-	repairs := dropsDead && losesNothing && joint.HasQuorum(func(m keyspace.Member) bool { return v.works(r, m.Node) })
+	repairs := gains && losesNothing && joint.HasQuorum(func(m keyspace.Member) bool { return v.works(r, m.Node) })
 	for _, id := range voters {
 		switch {
 		case repairs:

@@ -4,7 +4,7 @@
 // It is pure: no clock, no chance, no I/O. Each node decides for the ranges
 // that it leads, from a View of the few nodes that it has heard from. A wrong
 // or stale view can waste a move but cannot harm a range, because Next never
-// gives up a working voter before its successor votes.
+// gives up a working voter before its successor votes, but for the one case in DropBroken.
 package placement
 
 import (
@@ -40,19 +40,16 @@ type Layout struct {
 	byNode map[keyspace.NodeID][]Copyset
 	part   map[keyspace.NodeID]float64 // of all ranges, that a node holds when its zone or its region is even
 
-	regions        directory.Regions // nil unless they count
-	survivesRegion bool              // as every range must that is not kept in one region
-	wishes         map[string]wish   // by homesKey, for every list of homes in the rules
-	hasLocalSets   map[string]bool   // by region
-	isLocal        map[setKey]bool   // the sets that are only for ranges that are kept in one region
+	survivability *directory.Survivability
+	regions       directory.Regions // nil unless they count
+	wishes        map[string]wish   // by homesKey, for every list of homes in the rules
+	isLocal       map[setKey]bool   // the sets that are only for ranges that are kept in one region
 }
 
 // NewLayout mends a fleet's copysets, and indexes them.
 func NewLayout(f *directory.Fleet) *Layout {
-	l := &Layout{
-		Fleet: f, regions: f.Regions(), wishes: map[string]wish{}, hasLocalSets: map[string]bool{}, isLocal: map[setKey]bool{},
-	}
-	l.survivesRegion = l.regions.CanSurviveRegion(f.Replicas)
+	l := &Layout{Fleet: f, survivability: f.Survivability(), wishes: map[string]wish{}, isLocal: map[setKey]bool{}}
+	l.regions = l.survivability.Regions()
 	l.index(l.mendSets())
 	l.apportion()
 	return l
@@ -64,7 +61,6 @@ func (l *Layout) mendSets() []Copyset {
 	old := slices.Clone(f.Copysets)
 	var local []Copyset
 	for _, region := range slices.Sorted(maps.Keys(p.local)) {
-		l.hasLocalSets[region] = true
 		if !slices.ContainsFunc(p.spread, func(n directory.Node) bool { return n.Region != region }) {
 			p.spread = p.local[region] // all sets are in this region, so one kind does for all ranges
 			continue
@@ -224,18 +220,29 @@ func (v *View) works(r *Range, id keyspace.NodeID) bool {
 
 // Settled reports whether r's members are the voters of a copyset that its rules allow, and none is broken.
 func (v *View) Settled(r *Range) bool {
+	k, isOn := v.copysetOf(r)
+	return isOn && v.demandOf(r.Descriptor).allows(k[:len(r.Members)])
+}
+
+// NeedsNoRepair reports whether r's members are the voters of any copyset, and none is broken. If r is not Settled, it
+// then has to move only for the sake of a rule.
+func (v *View) NeedsNoRepair(r *Range) bool {
+	_, isOn := v.copysetOf(r)
+	return isOn
+}
+
+func (v *View) copysetOf(r *Range) (k setKey, isOn bool) {
 	if len(r.Broken) > 0 || len(r.Members) > maxReplicas {
-		return false
+		return k, false
 	}
-	var k setKey
 	for i, m := range r.Members {
 		if m.Vote() != keyspace.FullVote {
-			return false
+			return k, false
 		}
 		k[i] = m.Node
 	}
 	slices.Sort(k[:len(r.Members)])
-	return v.valid[k] && v.demandOf(r.Descriptor).allows(k[:len(r.Members)])
+	return k, v.valid[k]
 }
 
 // Sound reports whether r is settled and all its members work.

@@ -78,12 +78,18 @@ func (s *Rebalancer) Merge(key string, done func(error)) {
 		}
 		if w := s.trackRange(&left); w.busy() || s.merger.pairs[right.ID] != nil || len(s.merger.pairs) >= maxMerges {
 			done(replica.ErrBusy)
-		} else if s.needsBoundary(w) && !s.rules().PartsGroup(key) {
+		} else if s.needsBoundary(w) && !s.rules().PartsGroup(key) || s.wouldLeaveItsRegion(w, right) {
 			done(fmt.Errorf("%w: %w", host.ErrUnmergeable, errRuleNeedsEdge))
 		} else {
 			s.merger.begin(&pair{left: w, right: right.ID, operator: done, ofGroup: s.rules().PartsGroup(key)})
 		}
 	})
+}
+
+// wouldLeaveItsRegion reports whether a range is confined to a region, and would not be with its neighbour's keys.
+func (s *Rebalancer) wouldLeaveItsRegion(left *ledRange, right *keyspace.Descriptor) bool {
+	both := keyspace.Span{Start: left.Start, End: right.End}
+	return s.rules().Of(left.Span).ConfinedTo() != s.rules().Of(both).ConfinedTo()
 }
 
 func (g *merger) round(led []*ledRange) {

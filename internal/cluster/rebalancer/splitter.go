@@ -73,9 +73,7 @@ func (s *Rebalancer) sizeLimit(ofOneGroup bool) float64 {
 
 // large reports whether w is to be split for its size. The rules' cuts come first, since they may leave one group.
 func (p *splitter) large(w *ledRange) bool {
-	key, _ := p.cutFor(w)
-	awaitsRules := key != "" || !p.rules().IsEmpty() && p.surveyOf(w) == nil
-	return !awaitsRules && w.splitBytes > max(p.sizeLimit(p.isOfOneGroup(w)), w.indivisible*5/4)
+	return !p.awaitsCut(w) && w.splitBytes > max(p.sizeLimit(p.isOfOneGroup(w)), w.indivisible*5/4)
 }
 
 // divisible reports whether now is a good time to split w. A follower that is up but behind may

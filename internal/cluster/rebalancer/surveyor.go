@@ -203,6 +203,12 @@ func (s *Rebalancer) needsNoCut(w *ledRange) bool {
 	return s.surveyOf(w) != nil && key == "" && err == nil
 }
 
+// awaitsCut reports whether w is about to be split for the rules, or has yet to be surveyed for that.
+func (s *Rebalancer) awaitsCut(w *ledRange) bool {
+	key, _ := s.cutFor(w)
+	return key != "" || !s.rules().IsEmpty() && !w.IsDirectory() && s.surveyOf(w) == nil
+}
+
 // isOfOneGroup reports whether all of w's keys are known to be of the group at its Start.
 func (s *Rebalancer) isOfOneGroup(w *ledRange) bool {
 	v := s.surveyOf(w)
@@ -215,7 +221,7 @@ var errRuleNeedsEdge = errors.New("a rule needs that boundary; see larch rule li
 // needsBoundary reports whether the rules want w to stay apart from its right neighbour.
 func (s *Rebalancer) needsBoundary(w *ledRange) bool {
 	rules := s.rules()
-	left, right := rules.At(w.Start), rules.At(w.End)
+	left, right := rules.RangeAt(w.Start), rules.RangeAt(w.End)
 	switch {
 	case rules.IsFixedEdge(w.End) || !left.Placement.Equal(right.Placement):
 		return true
@@ -249,5 +255,6 @@ func (u *surveyor) report(led []*ledRange) (allFollow bool) {
 
 // asksForAnything reports whether a fleet has rules, or regions that its ranges must be spread over.
 func asksForAnything(f *directory.Fleet) bool {
-	return !f.Rules.IsEmpty() || slices.ContainsFunc(f.Nodes, func(n directory.Node) bool { return n.Region != "" })
+	hasRegion := func(n directory.Node) bool { return n.Region != "" }
+	return !f.Rules.IsEmpty() || f.RulesErr != nil || slices.ContainsFunc(f.Nodes, hasRegion)
 }

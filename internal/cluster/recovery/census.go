@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -20,6 +21,7 @@ type census struct {
 	ranges    map[keyspace.RangeID]*rangeView
 	// damaged has the holdings that cannot be read. No rangeView has them, so each is treated as if it had been lost.
 	damaged []held
+	layout  *placement.Layout // made when hosts first needs it
 }
 
 // A held is a holding, and the node that has it.

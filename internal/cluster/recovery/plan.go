@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -178,7 +179,7 @@ func overlaps(spans *keyspace.Map[bool], s keyspace.Span) bool {
 // found plans the n-th new range, but for its id. Every replica that is just like the best one becomes a member.
 func (c *census) found(t tile, lineage keyspace.Lineage, n int) Founded {
 	if t.Holding == nil {
-		return Founded{Range: newRange(0, t.Span, lineage, c.hosts(n)), Loss: Everything}
+		return Founded{Range: newRange(0, t.Span, lineage, c.hosts(0, t.Span, n)), Loss: Everything}
 	}
 	v := c.ranges[t.Range.ID]
 	var members []*Report
@@ -205,7 +206,8 @@ func (c *census) hasEveryWrite(v *rangeView) bool {
 }
 
 func (c *census) foundDirectory(lineage keyspace.Lineage) Founded {
-	f := Founded{Range: newRange(keyspace.DirectoryRange, keyspace.Span{}, lineage, c.hosts(0)), Loss: LaterWrites}
+	hosts := c.hosts(keyspace.DirectoryRange, keyspace.Span{}, 0)
+	f := Founded{Range: newRange(keyspace.DirectoryRange, keyspace.Span{}, lineage, hosts), Loss: LaterWrites}
 	if v := c.ranges[keyspace.DirectoryRange]; v != nil && c.hasEveryWrite(v) {
 		f.Loss = NoLoss
 	}
@@ -218,23 +220,6 @@ func (p *Plan) revokeTokens(o Options) {
 			p.Records[i].Value, p.Records[i].Epoch = value, rec.Epoch+1
 		}
 	}
-}
-
-// hosts chooses the members of a range that no replica gives its keys to, from the n-th survivor on.
-// The rebalancer will spread them over zones.
-func (c *census) hosts(n int) (chosen []*Report) {
-	fleet := c.directory.Fleet()
-	able := slices.DeleteFunc(slices.Clone(c.reports), func(r *Report) bool {
-		known, _ := fleet.Node(r.ID)
-		return known.State != directory.Active
-	})
-	if len(able) == 0 {
-		able = c.reports
-	}
-	for i := range min(max(fleet.Replicas, 1), len(able)) {
-		chosen = append(chosen, able[(n+i)%len(able)])
-	}
-	return chosen
 }
 
 func newRange(
@@ -262,7 +247,8 @@ func (c *census) nodesAfter(p *Plan, o Options) (nodes []directory.Node) {
 	for _, r := range c.reports {
 		n := r.Node
 		known, _ := fleet.Node(n.ID)
-		n.Region = known.Region // which a report does not carry
+		n.Region, n.Dispensable = known.Region, known.Dispensable // which a report does not carry
+		n.Zone = cmp.Or(n.Zone, known.Zone)
 		if known.State != directory.Removed || !needed[n.ID] {
 			n.State = known.State
 		}

@@ -159,9 +159,10 @@ func (c *census) checkFormat(v formats.Version) error {
 // draftRestore returns a plan that keeps no range. The cluster keeps its id, nodes, tokens and settings. It has the
 // rules from its first moment on, since it would otherwise begin to split the groups that the backup has whole.
 func (c *census) draftRestore(lineage keyspace.Lineage, b Backup, rules keyrules.Set) *Plan {
+	c.layout = c.layoutOfSurvivors(rules)
 	p := &Plan{Head: c.head(c.reports[0].Cluster, lineage), Founded: []Founded{c.foundDirectory(lineage)}}
 	for _, span := range b.Spans {
-		p.Founded = append(p.Founded, Founded{Range: newRange(0, span, lineage, c.hosts(len(p.Founded)))})
+		p.Founded = append(p.Founded, Founded{Range: newRange(0, span, lineage, c.hosts(0, span, len(p.Founded)))})
 	}
 	records, first := c.directory.Refound(c.nodesAfter(p, Options{}), restoredIDGap+len(p.Founded), uint64(lineage))
 	// Any backup that the cluster has had was of its empty ranges.

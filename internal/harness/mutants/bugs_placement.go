@@ -3,7 +3,7 @@ package main
 // These bugs put replicas where a region's loss would stop them, or keep leaderships on the move.
 var _ = register([]bug{
 	{name: "step-gives-a-region-the-majority", unit: "cluster/placement", edits: []edit{
-		{"cluster/placement/demand.go", "return d.isSurvivedBy(voters) ||", "return true || d.isSurvivedBy(voters) ||"},
+		{"cluster/placement/demand.go", "return d.Check(voters) == nil ||", "return true ||"},
 	}},
 	{name: "copyset-ignores-regions", unit: "cluster/rebalancer", edits: []edit{
 		{"cluster/placement/copysets.go", "sameRegion < d.perRegion", "sameRegion >= 0"},

@@ -11,7 +11,6 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
@@ -98,14 +97,11 @@ func (r *run) awaitsMending(d *keyspace.Descriptor) bool {
 
 // mayLead reports whether a range with some homes may be left with a leader in a region. The leader must be in the
 // first home that has an active node. A home's nodes can all be draining, since an operator's undrain can be lost in a
-// fault. Such a node is handed no leadership, but one whose replicas have nowhere to go may keep those that it has.
-func mayLead(fleet *directory.Fleet, leader keyspace.NodeID, region string, homes []string) bool {
+// fault.
+func mayLead(fleet *directory.Fleet, region string, homes []string) bool {
 	for _, home := range homes {
 		if slices.ContainsFunc(fleet.Nodes, func(n directory.Node) bool { return n.Region == home && n.State == directory.Active }) {
 			return region == home
-		}
-		if entry, _ := fleet.Node(leader); region == home && entry.State == directory.Draining && !placement.Spares(fleet, leader) {
-			return true
 		}
 	}
 	return true
@@ -119,7 +115,7 @@ func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
 	// If a region has lost its last node for good, status says which rule cannot be met. Groups still stay together.
 	fleet := leader.Member().Directory.Fleet()
 	rules, canBeMet := fleet.Rules, len(fleet.Shortfalls()) == 0
-	if homes := rules.Of(d.Span).Home; canBeMet && !mayLead(fleet, leader.ID, leader.Region(), homes) {
+	if homes := rules.Of(d.Span).Home; canBeMet && !mayLead(fleet, leader.Region(), homes) {
 		return fmt.Errorf("%v is led by %v, and its homes are %v", d, leader, homes)
 	}
 	if r.awaitsMending(d) {

@@ -113,6 +113,13 @@ func (r *roster) whyNeeded(v *view, stopping []uint32) string {
 			}
 		}
 	}
+	isPromoting := members.IsJoint() && !adminpb.DecodeMembers(v.Range).IsJoint()
+	// The voters that such learners replace may have left by then, and may be the able ones.
+	for i, m := range members.Members {
+		if isPromoting && len(members.StayingVoters()) > r.wanted && slices.Contains(able, uint32(m.Node)) {
+			members.Members[i].Leaving = true
+		}
+	}
 	isAble := func(m keyspace.Member) bool { return slices.Contains(able, uint32(m.Node)) }
 	switch lacking := members.Tally(isAble).Lacks(); {
 	case lacking > 0:

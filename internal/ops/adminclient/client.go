@@ -49,6 +49,8 @@ const (
 type Client struct {
 	// ProgressTimeout is how long Split, Drain and Verify go on without progress.
 	ProgressTimeout time.Duration
+	// MayLessenSurvival overrules the refusal of a drain, a setting or a rule after which ranges would survive less.
+	MayLessenSurvival bool
 	// Verified, if set, is told as Verify goes along how many ranges have had their checksums compared,
 	// and how many are known. Neither counts the directory. Calls do not overlap.
 	Verified func(compared, ranges int)
@@ -299,7 +301,10 @@ func pause(ctx context.Context) error {
 func (c *Client) SetNodeState(ctx context.Context, node keyspace.NodeID, state directory.State) error {
 	// Changes that are made at once take each other's turns, so each waits longer, at random, after every loss.
 	for turn, patience := int64(1), time.Millisecond; ; patience = min(2*patience, seedTimeout) {
-		reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.SetNodeState, &adminpb.NodeStateRequest{Node: uint32(node), State: uint32(state), Turn: turn})
+		request := &adminpb.NodeStateRequest{
+			Node: uint32(node), State: uint32(state), Turn: turn, SurviveLess: c.MayLessenSurvival,
+		}
+		reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.SetNodeState, request)
 		if turn = reply.GetNextTurn(); err != nil || turn == 0 {
 			return err
 		}

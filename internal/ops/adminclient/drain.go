@@ -28,7 +28,7 @@ type DrainProgress struct {
 
 // Drain moves every replica off a node, live or not, and reports progress until none is left.
 // It gives up once none has left for ProgressTimeout; the node then stays draining.
-// If the other nodes are too few to take over, it changes nothing.
+// If the other nodes are too few to take over, or ranges would survive less without the node, it changes nothing.
 func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(DrainProgress)) error {
 	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
@@ -39,6 +39,13 @@ func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(Dr
 	}
 	if why := r.shortage(uint32(node)); why != "" {
 		return fmt.Errorf("cannot drain n%d: %s", node, why)
+	}
+	// The node that takes the request checks this too, but it expects the nodes that have just gone down to come back.
+	if loss := r.fleet().CheckLeaving(node); loss != nil && !c.MayLessenSurvival {
+		p, err := c.drainProgress(ctx, node, false)
+		if isLostAlready := r.present[uint32(node)] == nil && err == nil && p.Left == 0; !isLostAlready {
+			return fmt.Errorf("cannot drain n%d: %w", node, loss)
+		}
 	}
 	if err := c.SetNodeState(ctx, node, directory.Draining); err != nil {
 		return err
@@ -115,6 +122,9 @@ func (c *Client) drainProgress(ctx context.Context, node keyspace.NodeID, caught
 	if unable := r.unable(id); p.Obstacle == "" && p.Left > 0 && p.Moving == 0 && len(unable) > 0 {
 		p.Obstacle = "nothing is moving, and the copysets that would take over may need " + names(unable) + ", down or full"
 	}
+	if loss := r.fleet().CheckLeaving(node); loss != nil && p.Left > 0 && p.Moving == 0 && !c.MayLessenSurvival {
+		p.Obstacle = loss.Error()
+	}
 	if why := r.shortage(id); why != "" && p.Left > 0 {
 		p.Obstacle = why
 	}
@@ -139,7 +149,7 @@ func (r *roster) shortage(leaver uint32) string {
 		able += count(id != leaver && n.State == directory.Active.String())
 	}
 	if able >= r.wanted {
-		return r.regionalShortage(leaver)
+		return ""
 	}
 	return fmt.Sprintf("each range needs %d nodes, and only %d others are up, active and have disk space; add a node first", r.wanted, able)
 }

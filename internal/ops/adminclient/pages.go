@@ -32,6 +32,7 @@ func wholeSummary(
 		return node.Summarize(ctx, request, options...)
 	}, func(whole, page *adminpb.Summary) {
 		whole.Led, whole.Troubled = append(whole.Led, page.Led...), append(whole.Troubled, page.Troubled...)
+		whole.RearrangingRanges = append(whole.RearrangingRanges, page.RearrangingRanges...)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyrules"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 )
@@ -28,6 +29,9 @@ func (c *Client) CachedRules(ctx context.Context) (_ keyrules.Set, version int64
 	return c.readRules(ctx, false)
 }
 
+var errUnreadableRules = errors.New("the rules cannot be read; use the larch command of the nodes' own release, " +
+	"and see larch status")
+
 func (c *Client) readRules(ctx context.Context, caughtUp bool) (_ keyrules.Set, version int64, _ error) {
 	request := &adminpb.DirectoryRequest{WithRules: true, CaughtUp: caughtUp}
 	reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.Directory, request)
@@ -36,7 +40,7 @@ func (c *Client) readRules(ctx context.Context, caughtUp bool) (_ keyrules.Set, 
 	}
 	rules, err := keyrules.Decode(string(reply.Rules))
 	if err != nil {
-		err = fmt.Errorf("the rules cannot be read; use the larch command of the nodes' own release: %w", err)
+		err = fmt.Errorf("%w: %w", errUnreadableRules, err)
 	}
 	return rules, reply.RulesVersion, err
 }
@@ -53,7 +57,7 @@ func (c *Client) SetRule(ctx context.Context, r keyrules.Rule) (before keyrules.
 		return before, directory.ErrRulesNeedUpgrade
 	}
 	before, version, err := c.readRules(ctx, true)
-	if err != nil {
+	if err != nil && !(errors.Is(err, errUnreadableRules) && c.MayLessenSurvival) {
 		return before, err
 	}
 	return before, c.changeRule(ctx, version, func(change *adminpb.RuleChange) {
@@ -84,6 +88,7 @@ func (c *Client) RemoveRule(ctx context.Context, prefix string) (keyrules.Rule, 
 func (c *Client) changeRule(ctx context.Context, version int64, describe func(*adminpb.RuleChange)) error {
 	for {
 		change := &adminpb.RuleChange{Version: version} // calls that have lost a race may still read the last one
+		change.SurviveLess = c.MayLessenSurvival
 		describe(change)
 		reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.ChangeRule, change)
 		if err == nil && reply.Overtaken {
@@ -124,10 +129,38 @@ func (r *roster) addRuleProgress(s *Status, unled int) {
 		summary := r.present[node]
 		hasRules, s.Rearranging = hasRules || summary.HasRules, s.Rearranging+int(summary.Rearranging)
 		s.RuleObstacle = cmp.Or(s.RuleObstacle, summary.RuleObstacle)
+		for _, d := range summary.RearrangingRanges {
+			s.rearranging = append(s.rearranging, keyspace.Span{Start: string(d.Start), End: string(d.End)})
+		}
 	}
 	if hasRules {
 		s.Rearranging += unled
 	}
+	if len(s.rearranging) < s.Rearranging { // some are not listed, and may have any key
+		s.rearranging = []keyspace.Span{{}}
+	}
+}
+
+// intersect returns the keys that lie in both of two lists of spans. The spans of the first list, and of the result,
+// ascend and do not overlap.
+func intersect(ascending, others []keyspace.Span) (both []keyspace.Span) {
+	others = slices.SortedFunc(slices.Values(others), func(a, b keyspace.Span) int { return cmp.Compare(a.Start, b.Start) })
+	for len(ascending) > 0 && len(others) > 0 {
+		a, b := ascending[0], others[0]
+		common := keyspace.Span{Start: max(a.Start, b.Start), End: a.End}
+		if b.End != "" && (a.End == "" || b.End < a.End) {
+			common.End, others = b.End, others[1:]
+		} else {
+			ascending = ascending[1:]
+		}
+		if len(both) > 0 {
+			common.Start = max(common.Start, both[len(both)-1].End)
+		}
+		if common.Contains(common.Start) {
+			both = append(both, common)
+		}
+	}
+	return both
 }
 
 func followsRules(s *Status) error {

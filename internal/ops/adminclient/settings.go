@@ -35,6 +35,7 @@ func (c *Client) ChangeSetting(ctx context.Context, name, value string) (before,
 		}
 	}
 	change := &adminpb.SettingChange{Name: name, Value: value, Version: settings[0].Version}
+	change.SurviveLess = c.MayLessenSurvival
 	after, err = callAny(ctx, c, callTimeout, adminpb.AdminClient.ChangeSetting, change)
 	if err == nil {
 		if err = c.spreadSetting(ctx, name); err != nil {

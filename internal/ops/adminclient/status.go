@@ -37,6 +37,8 @@ type Status struct {
 	Warnings []string `json:"warnings"`
 	// RuleObstacle is why one of the rearranging ranges could not be split or merged at the last attempt.
 	RuleObstacle string `json:"rule_obstacle,omitempty"`
+
+	rearranging []keyspace.Span // has every key of the ranges that Rearranging counts
 }
 
 // NodeStatus is a node in a Status. Of one that is not live, only the directory's entry is known.
@@ -178,6 +180,7 @@ func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 	upgrade := r.upgrade()
 	s.Format, s.Warnings = upgrade.active.Number(), append(r.warnings(), upgrade.warnings()...)
 	s.History, s.Warnings = r.history(), append(s.Warnings, r.historyWarnings()...)
+	s.Warnings = append(s.Warnings, r.zoneWarnings()...)
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		s.Nodes = append(s.Nodes, r.nodeStatus(id))
 	}
@@ -269,6 +272,8 @@ func (r *roster) diagnose(v *view) Trouble {
 		whys = append(whys, fmt.Sprintf("it has %d of the %d voters that it should", voters, r.wanted))
 	case voters > r.wanted:
 		whys = append(whys, fmt.Sprintf("it still has %d voters, and is to have %d", voters, r.wanted))
+	case v.leader.GetFallsShort() != "":
+		whys = append(whys, v.leader.FallsShort)
 	}
 	t := Trouble{Label: labelOf(v.Range), Unavailable: v.leader == nil, UnderReplicated: well < r.wanted}
 	if len(r.outOfSpace(v)) > 0 {
@@ -354,16 +359,25 @@ func (c *Client) AwaitHealthy(ctx context.Context) error { return c.await(ctx, u
 
 // AwaitWhole waits until, besides, every node is live and has nothing wrong with it, and the ranges follow the rules.
 // It goes by the number of replicas and the rules that were set when it was called, or by later ones.
+//
+// Each key must have been seen to follow the rules since the call, but not all at one moment. There may never be such a
+// moment while new groups keep coming, or an operator keeps splitting them.
 func (c *Client) AwaitWhole(ctx context.Context) error {
-	spread := false
+	spread, unseen := false, []keyspace.Span{{}}
 	return c.await(ctx, func(s *Status) error {
 		for _, n := range s.Nodes {
 			if n.Note != "" {
 				return fmt.Errorf("n%d: %s", n.ID, n.Note)
 			}
 		}
-		if err := cmp.Or(untroubled(s), followsRules(s)); err != nil || spread {
+		if err := untroubled(s); err != nil {
 			return err
+		}
+		if spread {
+			if unseen = intersect(unseen, s.rearranging); len(unseen) == 0 {
+				return nil
+			}
+			return followsRules(s)
 		}
 		// Each leader has judged its ranges by its own copy of the setting and of the rules.
 		err := c.spreadSetting(ctx, "replicas")
@@ -371,7 +385,7 @@ func (c *Client) AwaitWhole(ctx context.Context) error {
 			err = c.recheckRules(ctx)
 		}
 		spread = err == nil
-		return cmp.Or(err, errors.New("the nodes have yet to be asked again"))
+		return cmp.Or(err, followsRules(s), errors.New("the nodes have yet to be asked again"))
 	})
 }
 

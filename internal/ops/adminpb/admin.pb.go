@@ -1314,6 +1314,7 @@ type Node struct {
 	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	Region        string                 `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	Dispensable   bool                   `protobuf:"varint,6,opt,name=dispensable,proto3" json:"dispensable,omitempty"` // as in package directory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,6 +1382,13 @@ func (x *Node) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Node) GetDispensable() bool {
+	if x != nil {
+		return x.Dispensable
+	}
+	return false
 }
 
 type Range struct {
@@ -1553,7 +1561,7 @@ func (x *Member) GetLeaving() bool {
 
 type SummaryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *Place                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"` // in led and troubled; every page has the other fields whole
+	From          *Place                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"` // in led, troubled and rearranging_ranges; every page has the other fields whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1596,35 +1604,36 @@ func (x *SummaryRequest) GetFrom() *Place {
 }
 
 type Summary struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Resp           string                 `protobuf:"bytes,1,opt,name=resp,proto3" json:"resp,omitempty"`
-	Http           string                 `protobuf:"bytes,2,opt,name=http,proto3" json:"http,omitempty"`
-	Replicas       uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"` // of user ranges
-	Led            []uint64               `protobuf:"varint,4,rep,packed,name=led,proto3" json:"led,omitempty"`
-	Troubled       []*Range               `protobuf:"bytes,5,rep,name=troubled,proto3" json:"troubled,omitempty"` // as far as this node can tell
-	Stalled        bool                   `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Leaving        bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Full           bool                   `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
-	LogBytes       int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	StateBytes     int64                  `protobuf:"varint,10,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	DiskFreeBytes  int64                  `protobuf:"varint,11,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	CpuSeconds     float64                `protobuf:"fixed64,12,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`   // since the process started
-	MemoryBytes    int64                  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // resident
-	Problems       []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
-	InTouch        []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                // the nodes whose heartbeats it hears
-	Version        uint64                 `protobuf:"varint,16,opt,name=version,proto3" json:"version,omitempty"`                                      // as in DirectoryReply
-	DeadLink       bool                   `protobuf:"varint,20,opt,name=dead_link,json=deadLink,proto3" json:"dead_link,omitempty"`                    // some neighbour answers it only through another
-	Disputed       []uint32               `protobuf:"varint,21,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`                             // the nodes that it cannot talk to, since their histories differ
-	IdBytes        int64                  `protobuf:"varint,30,opt,name=id_bytes,json=idBytes,proto3" json:"id_bytes,omitempty"`                       // of state_bytes
-	IdsOutgrowDisk *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
-	Build          *Build                 `protobuf:"bytes,50,opt,name=build,proto3" json:"build,omitempty"`
-	Next           *Place                 `protobuf:"bytes,51,opt,name=next,proto3" json:"next,omitempty"`
-	HasRules       bool                   `protobuf:"varint,60,opt,name=has_rules,json=hasRules,proto3" json:"has_rules,omitempty"`
-	Rearranging    uint32                 `protobuf:"varint,61,opt,name=rearranging,proto3" json:"rearranging,omitempty"`                      // how many of the ranges that it leads are not known to have the bounds that the rules ask for
-	RuleObstacle   string                 `protobuf:"bytes,62,opt,name=rule_obstacle,json=ruleObstacle,proto3" json:"rule_obstacle,omitempty"` // why one of those could not be split or merged at the last attempt
-	History        *History               `protobuf:"bytes,63,opt,name=history,proto3" json:"history,omitempty"`                               // absent before format 11
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Resp              string                 `protobuf:"bytes,1,opt,name=resp,proto3" json:"resp,omitempty"`
+	Http              string                 `protobuf:"bytes,2,opt,name=http,proto3" json:"http,omitempty"`
+	Replicas          uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"` // of user ranges
+	Led               []uint64               `protobuf:"varint,4,rep,packed,name=led,proto3" json:"led,omitempty"`
+	Troubled          []*Range               `protobuf:"bytes,5,rep,name=troubled,proto3" json:"troubled,omitempty"` // as far as this node can tell
+	Stalled           bool                   `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Leaving           bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Full              bool                   `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
+	LogBytes          int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	StateBytes        int64                  `protobuf:"varint,10,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	DiskFreeBytes     int64                  `protobuf:"varint,11,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	CpuSeconds        float64                `protobuf:"fixed64,12,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`   // since the process started
+	MemoryBytes       int64                  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // resident
+	Problems          []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
+	InTouch           []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                // the nodes whose heartbeats it hears
+	Version           uint64                 `protobuf:"varint,16,opt,name=version,proto3" json:"version,omitempty"`                                      // as in DirectoryReply
+	DeadLink          bool                   `protobuf:"varint,20,opt,name=dead_link,json=deadLink,proto3" json:"dead_link,omitempty"`                    // some neighbour answers it only through another
+	Disputed          []uint32               `protobuf:"varint,21,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`                             // the nodes that it cannot talk to, since their histories differ
+	IdBytes           int64                  `protobuf:"varint,30,opt,name=id_bytes,json=idBytes,proto3" json:"id_bytes,omitempty"`                       // of state_bytes
+	IdsOutgrowDisk    *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
+	Build             *Build                 `protobuf:"bytes,50,opt,name=build,proto3" json:"build,omitempty"`
+	Next              *Place                 `protobuf:"bytes,51,opt,name=next,proto3" json:"next,omitempty"`
+	HasRules          bool                   `protobuf:"varint,60,opt,name=has_rules,json=hasRules,proto3" json:"has_rules,omitempty"`
+	Rearranging       uint32                 `protobuf:"varint,61,opt,name=rearranging,proto3" json:"rearranging,omitempty"`                                     // how many of the ranges that it leads are not known to have the bounds that the rules ask for
+	RuleObstacle      string                 `protobuf:"bytes,62,opt,name=rule_obstacle,json=ruleObstacle,proto3" json:"rule_obstacle,omitempty"`                // why one of those could not be split or merged at the last attempt
+	History           *History               `protobuf:"bytes,63,opt,name=history,proto3" json:"history,omitempty"`                                              // absent before format 11
+	RearrangingRanges []*Range               `protobuf:"bytes,70,rep,name=rearranging_ranges,json=rearrangingRanges,proto3" json:"rearranging_ranges,omitempty"` // those that rearranging counts; a node of format 11 lists none
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -1835,6 +1844,13 @@ func (x *Summary) GetRuleObstacle() string {
 func (x *Summary) GetHistory() *History {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *Summary) GetRearrangingRanges() []*Range {
+	if x != nil {
+		return x.RearrangingRanges
 	}
 	return nil
 }
@@ -2301,6 +2317,7 @@ type Replica struct {
 	Holds         int64                  `protobuf:"varint,17,opt,name=holds,proto3" json:"holds,omitempty"`
 	StaysFrozen   bool                   `protobuf:"varint,30,opt,name=stays_frozen,json=staysFrozen,proto3" json:"stays_frozen,omitempty"` // on a leader: for longer than a merge takes
 	Damaged       bool                   `protobuf:"varint,31,opt,name=damaged,proto3" json:"damaged,omitempty"`                            // part of its state cannot be read, so it has stopped
+	FallsShort    string                 `protobuf:"bytes,40,opt,name=falls_short,json=fallsShort,proto3" json:"falls_short,omitempty"`     // on a leader: why its voters would not survive what the range must
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2466,6 +2483,13 @@ func (x *Replica) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *Replica) GetFallsShort() string {
+	if x != nil {
+		return x.FallsShort
+	}
+	return ""
 }
 
 // TrafficReport is empty if the node has not been asked lately. Its rates are for one second.
@@ -3528,8 +3552,9 @@ func (x *RecoveryOrder) GetProcess() uint64 {
 type NodeStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	State         uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"` // as in package directory
-	Turn          int64                  `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`   // among all changes of a state; a caller first tries 1
+	State         uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"`                                // as in package directory
+	Turn          int64                  `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`                                  // among all changes of a state; a caller first tries 1
+	SurviveLess   bool                   `protobuf:"varint,4,opt,name=survive_less,json=surviveLess,proto3" json:"survive_less,omitempty"` // the operator means it, even if ranges then survive less
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3583,6 +3608,13 @@ func (x *NodeStateRequest) GetTurn() int64 {
 		return x.Turn
 	}
 	return 0
+}
+
+func (x *NodeStateRequest) GetSurviveLess() bool {
+	if x != nil {
+		return x.SurviveLess
+	}
+	return false
 }
 
 type NodeStateReply struct {
@@ -3798,7 +3830,8 @@ type SettingChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // of the value that it replaces
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                            // of the value that it replaces
+	SurviveLess   bool                   `protobuf:"varint,4,opt,name=survive_less,json=surviveLess,proto3" json:"survive_less,omitempty"` // as in NodeStateRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3854,14 +3887,22 @@ func (x *SettingChange) GetVersion() uint64 {
 	return 0
 }
 
+func (x *SettingChange) GetSurviveLess() bool {
+	if x != nil {
+		return x.SurviveLess
+	}
+	return false
+}
+
 type RuleChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Remove        bool                   `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"` // the rule's settings are then left out
 	Together      bool                   `protobuf:"varint,3,opt,name=together,proto3" json:"together,omitempty"`
 	Home          [][]byte               `protobuf:"bytes,4,rep,name=home,proto3" json:"home,omitempty"`
-	Survive       string                 `protobuf:"bytes,5,opt,name=survive,proto3" json:"survive,omitempty"`  // as larch rule set takes it
-	Version       int64                  `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"` // of the rules that it changes
+	Survive       string                 `protobuf:"bytes,5,opt,name=survive,proto3" json:"survive,omitempty"`                             // as larch rule set takes it
+	Version       int64                  `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                            // of the rules that it changes
+	SurviveLess   bool                   `protobuf:"varint,7,opt,name=survive_less,json=surviveLess,proto3" json:"survive_less,omitempty"` // as in NodeStateRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3936,6 +3977,13 @@ func (x *RuleChange) GetVersion() int64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *RuleChange) GetSurviveLess() bool {
+	if x != nil {
+		return x.SurviveLess
+	}
+	return false
 }
 
 type RuleChangeReply struct {
@@ -4393,13 +4441,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05rules\x18< \x01(\fR\x05rules\x12#\n" +
 	"\rrules_version\x18= \x01(\x03R\frulesVersionJ\x04\b\t\x10\n" +
-	"\"l\n" +
+	"\"\x8e\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x16\n" +
-	"\x06region\x18\x05 \x01(\tR\x06region\"\xbd\x01\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\x12 \n" +
+	"\vdispensable\x18\x06 \x01(\bR\vdispensable\"\xbd\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4416,7 +4465,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ajoining\x18\x04 \x01(\bR\ajoining\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\";\n" +
 	"\x0eSummaryRequest\x12)\n" +
-	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xf7\x06\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xbd\a\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -4446,7 +4495,8 @@ const file_admin_proto_rawDesc = "" +
 	"\thas_rules\x18< \x01(\bR\bhasRules\x12 \n" +
 	"\vrearranging\x18= \x01(\rR\vrearranging\x12#\n" +
 	"\rrule_obstacle\x18> \x01(\tR\fruleObstacle\x121\n" +
-	"\ahistory\x18? \x01(\v2\x17.larch.admin.v1.HistoryR\ahistory\"n\n" +
+	"\ahistory\x18? \x01(\v2\x17.larch.admin.v1.HistoryR\ahistory\x12D\n" +
+	"\x12rearranging_ranges\x18F \x03(\v2\x15.larch.admin.v1.RangeR\x11rearrangingRanges\"n\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\twindow_ns\x18\x02 \x01(\x03R\bwindowNs\x12\x17\n" +
@@ -4479,7 +4529,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"m\n" +
 	"\vReplicaList\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\x12)\n" +
-	"\x04next\x18\x02 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\"\xfa\x03\n" +
+	"\x04next\x18\x02 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\"\x9b\x04\n" +
 	"\aReplica\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -4502,7 +4552,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05holds\x18\x11 \x01(\x03R\x05holds\x12!\n" +
 	"\fstays_frozen\x18\x1e \x01(\bR\vstaysFrozen\x12\x18\n" +
-	"\adamaged\x18\x1f \x01(\bR\adamaged\"\xd1\x01\n" +
+	"\adamaged\x18\x1f \x01(\bR\adamaged\x12\x1f\n" +
+	"\vfalls_short\x18( \x01(\tR\n" +
+	"fallsShort\"\xd1\x01\n" +
 	"\rTrafficReport\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\x02R\arefused\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\x04R\x06ranges\x12\x14\n" +
@@ -4582,11 +4634,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x05order\x18\b \x01(\fR\x05order\x12(\n" +
 	"\x04part\x18\t \x01(\v2\x14.larch.admin.v1.PartR\x04part\x12\x18\n" +
 	"\aprocess\x18\n" +
-	" \x01(\x06R\aprocessJ\x04\b\x01\x10\b\"P\n" +
+	" \x01(\x06R\aprocessJ\x04\b\x01\x10\b\"s\n" +
 	"\x10NodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\x03R\x04turn\"-\n" +
+	"\x04turn\x18\x03 \x01(\x03R\x04turn\x12!\n" +
+	"\fsurvive_less\x18\x04 \x01(\bR\vsurviveLess\"-\n" +
 	"\x0eNodeStateReply\x12\x1b\n" +
 	"\tnext_turn\x18\x01 \x01(\x03R\bnextTurn\"#\n" +
 	"\rSettingFilter\x12\x12\n" +
@@ -4598,11 +4651,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\ameaning\x18\x04 \x01(\tR\ameaning\x12\x16\n" +
-	"\x06effect\x18\x05 \x01(\tR\x06effect\"S\n" +
+	"\x06effect\x18\x05 \x01(\tR\x06effect\"v\n" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa0\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
+	"\fsurvive_less\x18\x04 \x01(\bR\vsurviveLess\"\xc3\x01\n" +
 	"\n" +
 	"RuleChange\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
@@ -4610,7 +4664,8 @@ const file_admin_proto_rawDesc = "" +
 	"\btogether\x18\x03 \x01(\bR\btogether\x12\x12\n" +
 	"\x04home\x18\x04 \x03(\fR\x04home\x12\x18\n" +
 	"\asurvive\x18\x05 \x01(\tR\asurvive\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x03R\aversion\"/\n" +
+	"\aversion\x18\x06 \x01(\x03R\aversion\x12!\n" +
+	"\fsurvive_less\x18\a \x01(\bR\vsurviveLess\"/\n" +
 	"\x0fRuleChangeReply\x12\x1c\n" +
 	"\tovertaken\x18\x01 \x01(\bR\tovertaken\"\xca\x01\n" +
 	"\tTokenList\x12-\n" +
@@ -4783,98 +4838,99 @@ var file_admin_proto_depIdxs = []int32{
 	24, // 10: larch.admin.v1.Summary.build:type_name -> larch.admin.v1.Build
 	15, // 11: larch.admin.v1.Summary.next:type_name -> larch.admin.v1.Place
 	23, // 12: larch.admin.v1.Summary.history:type_name -> larch.admin.v1.History
-	15, // 13: larch.admin.v1.ReplicaFilter.from:type_name -> larch.admin.v1.Place
-	30, // 14: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	15, // 15: larch.admin.v1.ReplicaList.next:type_name -> larch.admin.v1.Place
-	19, // 16: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	32, // 17: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	33, // 18: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	40, // 19: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
-	36, // 20: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	40, // 21: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
-	40, // 22: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
-	40, // 23: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
-	43, // 24: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	19, // 25: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	60, // 26: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	44, // 27: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
-	44, // 28: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
-	44, // 29: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
-	52, // 30: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	57, // 31: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	61, // 32: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	18, // 33: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	62, // 34: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	63, // 35: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
-	2,  // 36: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	12, // 37: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	13, // 38: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	16, // 39: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	21, // 40: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
-	28, // 41: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 42: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	34, // 43: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	34, // 44: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	41, // 45: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	36, // 46: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	39, // 47: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	38, // 48: larch.admin.v1.Admin.FinishRecovery:input_type -> larch.admin.v1.FinishRecoveryRequest
-	45, // 49: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
-	47, // 50: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	47, // 51: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 52: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 53: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 54: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 55: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 56: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 57: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	48, // 58: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	50, // 59: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	53, // 60: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	54, // 61: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
-	2,  // 62: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
-	25, // 63: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 64: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	58, // 65: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 66: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 67: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 68: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 69: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 70: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	17, // 71: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	22, // 72: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	29, // 73: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	31, // 74: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	35, // 75: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	35, // 76: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	42, // 77: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	37, // 78: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 79: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	2,  // 80: larch.admin.v1.Admin.FinishRecovery:output_type -> larch.admin.v1.Empty
-	46, // 81: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 82: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 83: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 84: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 85: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 86: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 87: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 88: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 89: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	49, // 90: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	51, // 91: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	52, // 92: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	55, // 93: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
-	2,  // 94: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
-	2,  // 95: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	56, // 96: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	59, // 97: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 98: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 99: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	68, // [68:100] is the sub-list for method output_type
-	36, // [36:68] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 13: larch.admin.v1.Summary.rearranging_ranges:type_name -> larch.admin.v1.Range
+	15, // 14: larch.admin.v1.ReplicaFilter.from:type_name -> larch.admin.v1.Place
+	30, // 15: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	15, // 16: larch.admin.v1.ReplicaList.next:type_name -> larch.admin.v1.Place
+	19, // 17: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	32, // 18: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	33, // 19: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	40, // 20: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	36, // 21: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	40, // 22: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
+	40, // 23: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
+	40, // 24: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	43, // 25: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	19, // 26: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	60, // 27: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	44, // 28: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
+	44, // 29: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
+	44, // 30: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
+	52, // 31: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	57, // 32: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	61, // 33: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	18, // 34: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	62, // 35: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	63, // 36: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	2,  // 37: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	12, // 38: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 39: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	16, // 40: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	21, // 41: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
+	28, // 42: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 43: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	34, // 44: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	34, // 45: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	41, // 46: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	36, // 47: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	39, // 48: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	38, // 49: larch.admin.v1.Admin.FinishRecovery:input_type -> larch.admin.v1.FinishRecoveryRequest
+	45, // 50: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
+	47, // 51: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	47, // 52: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 53: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 54: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 55: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 56: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 57: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 58: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	48, // 59: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	50, // 60: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	53, // 61: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	54, // 62: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
+	2,  // 63: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
+	25, // 64: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 65: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	58, // 66: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 67: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 68: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 69: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 70: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 71: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 72: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	22, // 73: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	29, // 74: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	31, // 75: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	35, // 76: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	35, // 77: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	42, // 78: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	37, // 79: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 80: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	2,  // 81: larch.admin.v1.Admin.FinishRecovery:output_type -> larch.admin.v1.Empty
+	46, // 82: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 83: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 84: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 85: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 86: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 87: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 88: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 89: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 90: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	49, // 91: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	51, // 92: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	52, // 93: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	55, // 94: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
+	2,  // 95: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
+	2,  // 96: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	56, // 97: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	59, // 98: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 99: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 100: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	69, // [69:101] is the sub-list for method output_type
+	37, // [37:69] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -25,7 +26,11 @@ func (s service) ChangeRule(ctx context.Context, request *adminpb.RuleChange) (*
 	if fleet.RulesVersion != request.Version { // it may have been another copy of this request that came first
 		return &adminpb.RuleChangeReply{Overtaken: next.Encode() != fleet.Rules.Encode()}, nil
 	}
-	if err := fleet.CheckRuleChange(next, string(request.Prefix)); err != nil {
+	err = fleet.CheckRuleChange(next, string(request.Prefix))
+	if err == nil && fleet.RulesErr != nil {
+		err = fmt.Errorf("%w, and this would replace them all; %w", fleet.RulesErr, directory.ErrSurvivesLess)
+	}
+	if err := overruled(err, request.SurviveLess); err != nil {
 		return nil, refusal(err)
 	}
 	reply := &adminpb.RuleChangeReply{}

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,7 +26,6 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/cluster/ticker"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -107,7 +107,8 @@ func toStatus(err error) error {
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
 		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken),
 		errors.Is(err, ticker.ErrWindowChanged), errors.Is(err, directory.ErrHistoryWindowChanged),
-		errors.Is(err, directory.ErrRulesNeedUpgrade),
+		errors.Is(err, directory.ErrRulesNeedUpgrade), errors.Is(err, directory.ErrSurvivesLess),
+		errors.Is(err, directory.ErrDispensableNeedsUpgrade),
 		errors.Is(err, directory.ErrReplicasChanged), errors.Is(err, errTokenChanged), errors.Is(err, formats.ErrWrongBuild):
 		return refusal(err)
 	default:
@@ -190,7 +191,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Ticks.Reading().Window)}
 	reply.Node, reply.Version = uint32(m.Node), m.Directory.Version()
 	if reply.RulesVersion = fleet.RulesVersion; request.WithRules {
-		reply.Rules = []byte(fleet.Rules.Encode())
+		reply.Rules = []byte(fleet.EncodedRules)
 	}
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
@@ -218,7 +219,11 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 }
 
 func encodeNode(n directory.Node) *adminpb.Node {
-	return &adminpb.Node{Id: uint32(n.ID), Addr: n.Addr, Region: n.Region, Zone: n.Zone, State: n.State.String()}
+	// A node of format 11 may have recorded any bytes as its zone, and a reply with those could not be encoded.
+	return &adminpb.Node{
+		Id: uint32(n.ID), Addr: n.Addr, Region: n.Region, Zone: strings.ToValidUTF8(n.Zone, "\uFFFD"),
+		State: n.State.String(), Dispensable: n.Dispensable,
+	}
 }
 
 func (s service) Summarize(ctx context.Context, request *adminpb.SummaryRequest) (*adminpb.Summary, error) {
@@ -257,19 +262,24 @@ func (s service) Summarize(ctx context.Context, request *adminpb.SummaryRequest)
 	if reply.HasRules = progress != nil; reply.HasRules && progress.Obstacle != nil {
 		reply.RuleObstacle = progress.Obstacle.Error()
 	}
-	wanted, page := m.Directory.Fleet().Replicas, newPage(ctx, request.From)
+	fleet, page := m.Directory.Fleet(), newPage(ctx, request.From)
+	survivability := fleet.Survivability()
 	for r := range m.Host.EachReplica {
 		if !r.Range.IsDirectory() {
 			reply.Replicas++
 		}
 		d := r.Range
 		if r.Leading && !progress.Follows(d) {
-			reply.Rearranging++
+			if reply.Rearranging++; page.covers(d) {
+				page.offer(d, listedBytes(d), func() {
+					reply.RearrangingRanges = append(reply.RearrangingRanges, adminpb.EncodeRange(d))
+				})
+			}
 		}
 		if r.Leading && page.covers(d) {
 			page.offer(d, idBytes, func() { reply.Led = append(reply.Led, uint64(d.ID)) })
 		}
-		if troubled(r, wanted) && page.covers(d) {
+		if (troubled(r, fleet.Replicas) || fallsShort(r, survivability) != "") && page.covers(d) {
 			page.offer(d, listedBytes(d), func() { reply.Troubled = append(reply.Troubled, adminpb.EncodeRange(d)) })
 		}
 	}
@@ -297,6 +307,16 @@ func troubled(r host.Status, wanted int) bool {
 		slices.ContainsFunc(r.Followers, func(f replica.Follower) bool { return !f.Current || f.Lost })
 }
 
+// fallsShort says why a leader's voters would not survive what their range must, if they would not.
+func fallsShort(r host.Status, s *directory.Survivability) string {
+	if r.Leading {
+		if why := s.DemandOf(r.Range).Check(r.Range.StayingVoters()); why != nil {
+			return why.Error()
+		}
+	}
+	return ""
+}
+
 func (s service) ListReplicas(ctx context.Context, filter *adminpb.ReplicaFilter) (*adminpb.ReplicaList, error) {
 	m, err := member(ctx, s.Core)
 	if err != nil {
@@ -305,10 +325,14 @@ func (s service) ListReplicas(ctx context.Context, filter *adminpb.ReplicaFilter
 	ranges, nodes := setOf(filter.Ranges), setOf(filter.SharedWith)
 	shared := func(m keyspace.Member) bool { return nodes[uint32(m.Node)] }
 	reply, page := &adminpb.ReplicaList{}, newPage(ctx, filter.From)
+	survivability := m.Directory.Fleet().Survivability()
 	for r := range candidates(m.Host, filter) {
 		named := ranges[uint64(r.Range.ID)] || slices.ContainsFunc(r.Range.Members, shared)
 		if selected := filter.All || filter.Leading && r.Leading || named; selected && page.covers(r.Range) {
-			page.offer(r.Range, listedBytes(r.Range), func() { reply.Replicas = append(reply.Replicas, encodeReplica(m.Node, r)) })
+			page.offer(r.Range, listedBytes(r.Range), func() {
+				encoded := encodeReplica(m.Node, r)
+				encoded.FallsShort, reply.Replicas = fallsShort(r, survivability), append(reply.Replicas, encoded)
+			})
 		}
 	}
 	reply.Next = page.write()
@@ -367,66 +391,6 @@ func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*a
 		reply.Verdicts = append(reply.Verdicts, encodeVerdict(o.Verdict, o.err))
 	}
 	return reply, nil
-}
-
-func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateRequest) (*adminpb.NodeStateReply, error) {
-	m, err := member(ctx, s.Core)
-	if err != nil {
-		return nil, err
-	}
-	if request.State > uint32(directory.Removed) {
-		return nil, refusal(fmt.Errorf("there is no node state %d", request.State))
-	}
-	if request.Turn <= 0 {
-		return nil, refusal(errUnknownRequest)
-	}
-	turn, reply := directory.Turn{Number: request.Turn, Node: keyspace.NodeID(request.Node), State: directory.State(request.State)}, &adminpb.NodeStateReply{}
-	err = await(ctx, func(done func(error)) {
-		setState(m, turn, func(err error) {
-			if errors.Is(err, directory.ErrConflict) || errors.Is(err, directory.ErrGuard) {
-				reply.NextTurn, err = m.Directory.NextTurn(), nil
-			}
-			done(err)
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	return reply, nil
-}
-
-// setState checks for too few nodes within the turn, since drains that begin together have each passed the caller's check.
-func setState(m *core.Member, turn directory.Turn, done func(error)) {
-	m.Directory.TakeTurn(turn, func(err error) {
-		if err == nil && turn.State == directory.Draining {
-			err = shortage(m.Directory.Fleet(), turn.Node)
-		}
-		if err != nil {
-			done(err)
-			return
-		}
-		m.SetStateIf(turn.Guard(), turn.Node, turn.State, done)
-	})
-}
-
-// shortage says why the other nodes cannot take over from an active one, if they cannot.
-func shortage(fleet *directory.Fleet, leaver keyspace.NodeID) error {
-	others := 0
-	for _, n := range fleet.Nodes {
-		if n.ID != leaver && n.State == directory.Active {
-			others++
-		}
-	}
-	switch n, known := fleet.Node(leaver); {
-	case !known || n.State != directory.Active:
-		return nil
-	case others >= fleet.Replicas && placement.IsNeededForSurvival(fleet, leaver):
-		return fmt.Errorf("%w: without n%d, one region or zone would have most of some ranges' replicas; "+
-			"first add a node in its place, in the region %s", errTooFewNodes, leaver, n.Region)
-	case others >= fleet.Replicas:
-		return nil
-	}
-	return fmt.Errorf("%w: each range needs %d, and only %d besides n%d are active; add a node first", errTooFewNodes, fleet.Replicas, others, leaver)
 }
 
 func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {

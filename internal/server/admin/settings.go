@@ -22,7 +22,7 @@ type setting struct {
 	// read returns the value as of some moment during the call, and a version that changes whenever the value does.
 	read func(context.Context, *core.Member) (value string, version uint64, err error)
 	// change succeeds if the setting has the value already, and otherwise only if it is still at the version.
-	change func(ctx context.Context, m *core.Member, value string, version uint64) error
+	change func(ctx context.Context, m *core.Member, c *adminpb.SettingChange) error
 }
 
 var settings = []setting{{
@@ -44,12 +44,12 @@ var settings = []setting{{
 		}
 		return window.String(), version, nil
 	},
-	change: func(ctx context.Context, m *core.Member, value string, version uint64) error {
-		window, err := ticks.ParseWindow(value)
+	change: func(ctx context.Context, m *core.Member, c *adminpb.SettingChange) error {
+		window, err := ticks.ParseWindow(c.Value)
 		if err != nil {
 			return refusal(err)
 		}
-		return await(ctx, func(done func(error)) { m.Ticker.SetWindowIf(version, window, done) })
+		return await(ctx, func(done func(error)) { m.Ticker.SetWindowIf(c.Version, window, done) })
 	},
 }, {
 	name:    "history",
@@ -61,12 +61,12 @@ var settings = []setting{{
 		window, version := m.LearnHistoryWindow()
 		return window.String(), uint64(version), err
 	},
-	change: func(ctx context.Context, m *core.Member, value string, version uint64) error {
-		window, err := ticks.ParseDuration("the history", value)
+	change: func(ctx context.Context, m *core.Member, c *adminpb.SettingChange) error {
+		window, err := ticks.ParseDuration("the history", c.Value)
 		if err := cmp.Or(err, directory.ValidateHistoryWindow(window)); err != nil {
 			return refusal(err)
 		}
-		return await(ctx, func(done func(error)) { m.Directory.SetHistoryWindow(int64(version), window, done) })
+		return await(ctx, func(done func(error)) { m.Directory.SetHistoryWindow(int64(c.Version), window, done) })
 	},
 }, {
 	name:    "replicas",
@@ -77,18 +77,18 @@ var settings = []setting{{
 		replicas, version := m.Directory.Replicas()
 		return strconv.Itoa(replicas), uint64(version), err
 	},
-	change: func(ctx context.Context, m *core.Member, value string, version uint64) error {
-		replicas, err := strconv.Atoi(value)
+	change: func(ctx context.Context, m *core.Member, c *adminpb.SettingChange) error {
+		replicas, err := strconv.Atoi(c.Value)
 		if err != nil {
-			return refusal(fmt.Errorf("the replicas can be changed to 3 or 5, not to %.40q", value))
+			return refusal(fmt.Errorf("the replicas can be changed to 3 or 5, not to %.40q", c.Value))
 		}
 		if err := await(ctx, m.Directory.CatchUp); err != nil {
 			return err
 		}
-		if err := m.Directory.Fleet().CheckReplicas(replicas); err != nil {
+		if err := overruled(m.Directory.Fleet().CheckReplicas(replicas), c.SurviveLess); err != nil {
 			return refusal(err)
 		}
-		return await(ctx, func(done func(error)) { m.Directory.SetReplicas(int64(version), replicas, done) })
+		return await(ctx, func(done func(error)) { m.Directory.SetReplicas(int64(c.Version), replicas, done) })
 	},
 }}
 
@@ -139,7 +139,7 @@ func (s service) ChangeSetting(ctx context.Context, request *adminpb.SettingChan
 	if err != nil {
 		return nil, err
 	}
-	if err := named.change(ctx, m, request.Value, request.Version); err != nil {
+	if err := named.change(ctx, m, request); err != nil {
 		return nil, err
 	}
 	return named.describe(ctx, m)

@@ -30,18 +30,20 @@ func (m *Member) RecheckRules(done func(error)) {
 
 // SetState records an operator's wish that any node be drained, removed or active again.
 func (m *Member) SetState(node keyspace.NodeID, state directory.State, done func(error)) {
-	m.SetStateIf(directory.Guard{}, node, state, done)
+	m.SetStateIf(directory.Guard{}, node, state, false, done)
 }
 
-// SetStateIf is SetState under a guard.
-func (m *Member) SetStateIf(guard directory.Guard, node keyspace.NodeID, state directory.State, done func(error)) {
+// SetStateIf is SetState under a guard. It also records whether the node is directory.Node.Dispensable.
+func (m *Member) SetStateIf(
+	guard directory.Guard, node keyspace.NodeID, state directory.State, isDispensable bool, done func(error),
+) {
 	// A stale cache could show the node in that state already, and nothing would be written.
 	m.Directory.CatchUp(func(err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		m.Directory.UpdateNodeIf(guard, node, func(n *directory.Node) { n.State = state }, done)
+		m.Directory.UpdateNodeIf(guard, node, func(n *directory.Node) { n.State, n.Dispensable = state, isDispensable }, done)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"unicode/utf8"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
@@ -58,6 +59,11 @@ func (c *Config) validate() error {
 	}
 	if err := directory.CheckRegion(c.Region); c.Region != "" && err != nil {
 		return fmt.Errorf("--region %w", err)
+	}
+	for _, given := range [][2]string{{"--zone", c.Zone}, {"--advertise", c.Advertise}} {
+		if !utf8.ValidString(given[1]) {
+			return fmt.Errorf("%s %q is not UTF-8: write it in that encoding", given[0], given[1])
+		}
 	}
 	for _, d := range c.listenAddrs() {
 		host, _, err := net.SplitHostPort(d.addr)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -49,18 +50,34 @@ func (n *node) notServing() error {
 	return nil
 }
 
-// readsAnyRange reads as a client would, from ranges spread over the directory's list.
+// sampleOf returns ranges that are spread over the directory's list, and some more of those that are confined to a node's
+// region. The latter go on serving while that region is cut off, however few of all ranges they are.
+func sampleOf(fleet *directory.Fleet, ranges []*keyspace.Descriptor, self keyspace.NodeID) (sample []*keyspace.Descriptor) {
+	ranges = slices.DeleteFunc(ranges, (*keyspace.Descriptor).IsDirectory)
+	entry, _ := fleet.Node(self)
+	confined := slices.DeleteFunc(slices.Clone(ranges), func(d *keyspace.Descriptor) bool {
+		return entry.Region == "" || fleet.PlacementOf(d).ConfinedTo() != entry.Region
+	})
+	for _, list := range [][]*keyspace.Descriptor{ranges, confined} {
+		count := min(len(list), sampledRanges)
+		for i := range count {
+			sample = append(sample, list[i*len(list)/count])
+		}
+	}
+	return sample
+}
+
+// readsAnyRange reads as a client would, from a sample of the ranges.
 func readsAnyRange(m *core.Member) bool {
-	ranges := slices.DeleteFunc(m.Directory.Cache.Ranges(), (*keyspace.Descriptor).IsDirectory)
-	count := min(len(ranges), sampledRanges)
-	statuses := make(chan command.Status, count)
-	for i := range count {
+	ranges := sampleOf(m.Directory.Fleet(), m.Directory.Cache.Ranges(), m.Node)
+	statuses := make(chan command.Status, len(ranges))
+	for _, d := range ranges {
 		call := &command.Call{Caller: command.CallerFunc(func(c *command.Call) { statuses <- c.Status })}
-		call.Key, call.Commands = max(ranges[i*len(ranges)/count].Start, "\x00"), []command.Command{{Op: command.Exists}}
+		call.Key, call.Commands = max(d.Start, "\x00"), []command.Command{{Op: command.Exists}}
 		call.WaitOnOverload = true // to take out a node for being overloaded would only overload the next
 		m.Router.Start(call, sampleTimeout)
 	}
-	for range count {
+	for range ranges {
 		if <-statuses == command.Done {
 			return true
 		}
