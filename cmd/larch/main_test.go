@@ -17,6 +17,7 @@ func TestEveryFlagHasHelpAndAVariable(t *testing.T) {
 	withoutVariable := []string{
 		"help", "yes", "moved", "excuse", "cancel", "restored", "new-cluster", "clones",
 		"empty-lost-keys", "silence", "mend-carts", "keep", "keep-tokens", "wiped", "together", "home", "survive",
+		"survive-less",
 	}
 	_ = kong.Visit(newParser().Model, func(node kong.Visitable, next kong.Next) error {
 		if flag, ok := node.(*kong.Flag); ok {

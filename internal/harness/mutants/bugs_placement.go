@@ -11,6 +11,29 @@ var _ = register([]bug{
 	{name: "absent-region-loses-its-place", unit: "cluster/placement", edits: []edit{
 		{"cluster/placement/pools.go", "perRegion = f.Replicas / 2", ""},
 	}},
+	{name: "range-is-placed-by-its-first-key", unit: "cluster/rebalancer", edits: []edit{
+		{"base/keyrules/confine.go", "s.endOfConfinement(span) != span.End", "false"},
+		{"cluster/rebalancer/mover.go", "v.awaitsCut(w) &&", "false &&"},
+	}},
+	{name: "unwritten-keys-stay-confined", unit: "cluster/rebalancer", edits: []edit{
+		{"base/keyrules/confine.go", "s.endOfConfinement(span) != span.End", "false"},
+		{"base/keyrules/survey.go", `for settings.ConfinedTo() != "" {`, "for false {"},
+	}},
+	{name: "copyset-ignores-zones", unit: "cluster/rebalancer", edits: []edit{
+		{"cluster/placement/copysets.go", "sameZone < d.perZone[id]", "sameZone >= 0"},
+	}},
+	{name: "drain-ends-a-zones-survival", unit: "cluster/rebalancer", edits: []edit{
+		{"cluster/directory/refusals.go", "case old.SurvivesZone && !next.SurvivesZone:", "case false:"},
+	}},
+	{name: "no-new-voter-beside-a-dead-one", unit: "cluster/placement", edits: []edit{
+		{"cluster/placement/steps.go", "len(voters) > r.Voters() ||", ""},
+	}},
+	{name: "last-broken-voter-never-leaves", unit: "cluster/placement", edits: []edit{
+		{"cluster/placement/steps.go", "if v.canOutgrowBroken(r) {", "if true {"},
+	}},
+	{name: "recovered-range-keeps-one-copy", unit: "cluster/placement", edits: []edit{
+		{"cluster/placement/repair.go", "return v.widen(r)", "return r.StayingVoters()"},
+	}},
 	{name: "lost-region-is-rebuilt", unit: "cluster/rebalancer", edits: []edit{
 		{"cluster/rebalancer/registrar.go", " && !r.isRegionLost(id)", ""},
 	}},

@@ -25,6 +25,7 @@ type audit struct {
 	rules          map[int64]keyrules.Set // by version
 	unjudged       map[numbered]bool      // by epoch: the descriptors whose next change need not heed regions
 	regionsKnownAt map[*Machine]time.Duration
+	hasLackedNodes bool // some node has been drained or given up
 	due            map[*Machine]bool
 	forgiven       []*Machine // were down at Forgive, and may have replicas of the past that was lost
 }

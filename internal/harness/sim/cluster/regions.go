@@ -18,6 +18,9 @@ func ThreeRegions() geography.Geography {
 // Region returns the region that the machine is in, or "" in a cluster without regions.
 func (m *Machine) Region() string { return m.region }
 
+// Zone names the machine's zone within the whole cluster.
+func (m *Machine) Zone() string { return m.region + "/" + m.zone }
+
 // PlaceIn puts the machine in a region. Its delays change at once, and its process is given the name at its next start.
 func (m *Machine) PlaceIn(region string) {
 	m.region = region

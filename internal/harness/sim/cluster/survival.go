@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 )
 
 // This file audits what ranges survive, by the machines' true regions and zones, and without package placement.
@@ -19,6 +20,8 @@ func (a *audit) noteRules(m *Machine) {
 	if fleet.RulesVersion != 0 {
 		a.rules[fleet.RulesVersion] = fleet.Rules
 	}
+	isOutOfService := func(n directory.Node) bool { return !n.InService() }
+	a.hasLackedNodes = a.hasLackedNodes || slices.ContainsFunc(fleet.Nodes, isOutOfService)
 	if _, knew := a.regionsKnownAt[m]; !knew && fleet.Regions() != nil {
 		a.regionsKnownAt[m] = a.c.Now()
 	}
@@ -31,7 +34,8 @@ func (c *Cluster) NoteChangeByHand(d *keyspace.Descriptor) {
 
 // checkSurvival is told of each new descriptor. If its range's last one survived what the range had to, so must this.
 func (a *audit) checkSurvival(m *Machine, d *keyspace.Descriptor) {
-	if len(a.regionsKnownAt) == 0 || a.mayOverlookRegions(d) {
+	hasRegions := slices.ContainsFunc(a.c.Machines, func(m *Machine) bool { return m.region != "" })
+	if hasRegions && a.mayOverlookRegions(d) {
 		a.unjudged[numberIn(d, d.Epoch)] = true
 	}
 	before := a.newest[d.ID]
@@ -41,9 +45,18 @@ func (a *audit) checkSurvival(m *Machine, d *keyspace.Descriptor) {
 	if before.Epoch+1 < d.Epoch || a.unjudged[numberIn(before, before.Epoch)] {
 		return // the step was not the cluster's own, or was not meant to heed regions
 	}
-	if a.placesByRegion(m) && a.isSafe(before) && !a.isSafe(d) && !a.onlyDropsExcused(d) {
+	losesRegion := a.placesByRegion(m) && a.isSafe(before) && !a.isSafe(d)
+	if (losesRegion || a.losesZoneByChoice(before, d)) && !a.onlyDropsExcused(d) {
 		a.c.Failf("%v has %v, which the loss of one region or zone would stop; before that it was %v", m, d, before)
 	}
+}
+
+// losesZoneByChoice reports whether a step gives some zone the majority of a range, though no node has been drained or
+// given up, and the range has all its voters. Only a repair may do that.
+func (a *audit) losesZoneByChoice(before, after *keyspace.Descriptor) bool {
+	old, next := before.StayingVoters(), after.StayingVoters()
+	isWhole := len(old) == a.c.Replicas() && len(next) == len(old)
+	return !a.hasLackedNodes && isWhole && a.c.isSpread(old, (*Machine).Zone) && !a.c.isSpread(next, (*Machine).Zone)
 }
 
 // onlyDropsExcused reports whether a joint descriptor does nothing but remove members that an operator has excused.
@@ -78,30 +91,48 @@ func (a *audit) placesByRegion(m *Machine) bool {
 	return m.Member() != nil && m.Member().Directory.Fleet().Regions().CanSurviveRegion(a.c.Replicas())
 }
 
-// isSafe reports whether d survives a region or, if any version of the rules has asked for that instead, a zone.
+// isSafe reports whether d survives a region, or else a zone where some version of the rules has asked only for that.
+// It goes by the rules of single keys, and not by what package keyrules says of a span.
 func (a *audit) isSafe(d *keyspace.Descriptor) bool {
 	if a.c.Survives(d, keyrules.Placement{}) {
 		return true
 	}
 	for _, rules := range a.rules {
-		if !d.IsDirectory() && a.c.Survives(d, rules.Of(d.Span)) {
+		asksForMore := func(key string) bool { return d.Contains(key) && !a.c.Survives(d, rules.At(key).Placement) }
+		if !d.IsDirectory() && !slices.ContainsFunc(keysAround(rules, d.Start), asksForMore) {
 			return true
 		}
 	}
 	return false
 }
 
+// keysAround returns a range's first key, and the later ones at which some rule may begin or cease to match.
+func keysAround(rules keyrules.Set, start string) []string {
+	keys := []string{start}
+	for i := range start {
+		if end := keyrules.PrefixEnd(start[:i+1]); end != "" {
+			keys = append(keys, end)
+		}
+	}
+	for _, r := range rules.Rules() {
+		keys = append(keys, r.Prefix, keyrules.PrefixEnd(r.Prefix))
+	}
+	return keys
+}
+
 // Survives reports whether the voters that d is to have would keep a majority through the loss of any one region. With
 // --survive zone, it reports whether they are all at home, and would keep one through the loss of any zone there.
 func (c *Cluster) Survives(d *keyspace.Descriptor, p keyrules.Placement) bool {
-	voters, domainOf := d.StayingVoters(), (*Machine).Region
-	if p.Survive == keyrules.SurviveZone {
-		isAway := func(id keyspace.NodeID) bool { return len(p.Home) == 0 || c.Machine(id).region != p.Home[0] }
-		if slices.ContainsFunc(voters, isAway) {
-			return false
-		}
-		domainOf = func(m *Machine) string { return m.zone }
+	voters := d.StayingVoters()
+	if p.Survive != keyrules.SurviveZone {
+		return c.isSpread(voters, (*Machine).Region)
 	}
+	isAway := func(id keyspace.NodeID) bool { return len(p.Home) == 0 || c.Machine(id).region != p.Home[0] }
+	return !slices.ContainsFunc(voters, isAway) && c.isSpread(voters, (*Machine).Zone)
+}
+
+// isSpread reports whether no region or zone has most of some voters.
+func (c *Cluster) isSpread(voters []keyspace.NodeID, domainOf func(*Machine) string) bool {
 	counts := map[string]int{}
 	for _, id := range voters {
 		domain := domainOf(c.Machine(id))
