@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -90,10 +91,11 @@ type removeCmd struct{ drainFlags }
 func (c *removeCmd) Run(ctx context.Context) error {
 	cluster := c.admin()
 	defer cluster.Close()
-	if err := c.drain(ctx, cluster); err != nil {
-		return err
+	err := c.drain(ctx, cluster)
+	if err == nil {
+		err = cluster.Remove(ctx, c.id())
 	}
-	if err := cluster.Remove(ctx, c.id()); err != nil {
+	if err != nil && !errors.Is(err, adminclient.ErrRemovedAlready) {
 		return err
 	}
 	return c.conclude(directory.Removed, "is removed. Stop it; with an empty data folder it can join as a new node.")

@@ -43,9 +43,15 @@ func (f *Fleet) CheckLeaving(leaver keyspace.NodeID) error {
 	present.Nodes[i].State, present.Nodes[i].Gone = Active, false
 	for _, counts := range waysToCount {
 		before := present.counting(counts)
-		if why := checkLoss(before, before.counting(func(n Node) bool { return n.ID != leaver })); why != nil {
-			return fmt.Errorf("without n%d, %w; first add a node in its place, or %w", leaver, why, ErrSurvivesLess)
+		after := before.counting(func(n Node) bool { return n.ID != leaver })
+		why := checkLoss(before, after)
+		if why == nil {
+			continue
 		}
+		if region := present.Nodes[i].Region; region != "" && len(after.Regions()[region]) == 0 {
+			why = fmt.Errorf("no other node of the region %s is up and can take over, and %w", region, why)
+		}
+		return fmt.Errorf("without n%d, %w; first add a node in its place, or %w", leaver, why, ErrSurvivesLess)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -97,5 +98,74 @@ func TestTwoRulesAreRefusedIfTheKeysThatBothMatchCouldNotBePlaced(t *testing.T) 
 	}
 	if f.Rules = f.Rules.Without("d/q/"); len(f.Shortfalls()) != 1 || set("z/", west) != nil {
 		t.Errorf("without that rule, the shortfalls are %v, or another rule is barred", f.Shortfalls())
+	}
+}
+
+// marked is fleetIn, where a place may end in - if its node is draining, or in ! if it is gone.
+func marked(replicas int, places string) *Fleet {
+	f := fleetIn(replicas, strings.NewReplacer("-", "", "!", "").Replace(places))
+	for i, place := range strings.Fields(places) {
+		if f.Nodes[i].Gone = strings.HasSuffix(place, "!"); strings.HasSuffix(place, "-") {
+			f.Nodes[i].State = Draining
+		}
+	}
+	return f
+}
+
+func TestAChangeThatWouldEndASurvivalIsRefused(t *testing.T) {
+	inEast := keyrules.Rule{Prefix: "a/", Placement: keyrules.Placement{Home: []string{"e"}}}
+	confined := keyrules.Rule{Prefix: "a/", Placement: keyrules.Placement{Home: []string{"e"}, Survive: keyrules.SurviveZone}}
+	inWest := keyrules.Rule{Prefix: "b/", Placement: keyrules.Placement{Home: []string{"w"}}}
+	leave := func(f *Fleet) error { return f.CheckLeaving(1) }
+	grow := func(f *Fleet) error { return f.CheckReplicas(5) }
+	setWest := func(f *Fleet) error { return f.CheckRuleChange(keyrules.NewSet(inWest), inWest.Prefix) }
+	for _, c := range []struct {
+		replicas int
+		places   string
+		rules    []keyrules.Rule
+		change   func(*Fleet) error
+		why      string
+	}{
+		{3, "/c /a /a /b", nil, leave, "one zone would have most"},
+		{3, "/a /a /b /c", nil, leave, ""},
+		{3, "/c /c- /a /a /b", nil, leave, "one zone would have most"},
+		{3, "/c /c! /a /a /b", nil, leave, "one zone would have most"},
+		{3, "/a /a /b /b /c!", nil, leave, ""},
+		{3, "/a /a /b /b", nil, leave, ""},
+		{5, "c- e/a e/b e/c c w", nil, leave, "one region would have most"},
+		{3, "w e e e", nil, leave, "one region would have all"},
+		{3, "w/a w/b w/c e/a e/b e/c c", []keyrules.Rule{confined, inWest}, leave, ""},
+		{3, "e/a e/b e/c w c", []keyrules.Rule{confined}, leave, "as --survive zone asks"},
+		{3, "e e w w", []keyrules.Rule{inEast}, leave, "could no longer have most"},
+		{3, "e/a e/b e/c e/d c/a c/b- w", nil, grow, "one region would have most"},
+		{3, "e/a e/b w/a w/b w/c", []keyrules.Rule{inEast}, grow, "could no longer have most"},
+		{3, "e/a e/b e/c w/a w/b", []keyrules.Rule{inEast}, grow, ""},
+		{3, "e e w", nil, setWest, "needs 2 active nodes"},
+	} {
+		f := marked(c.replicas, c.places)
+		f.Rules = keyrules.NewSet(c.rules...)
+		err := c.change(f)
+		if (err == nil) != (c.why == "") || err != nil && !(errors.Is(err, ErrSurvivesLess) && strings.Contains(err.Error(), c.why)) {
+			t.Errorf("%d replicas on %s: got %v, want %q", c.replicas, c.places, err, c.why)
+		}
+	}
+	if err := marked(3, "e/a e/b e/c- c w").CheckRuleChange(keyrules.NewSet(confined), "a/"); err == nil {
+		t.Error("a rule may count on a node that is draining")
+	}
+}
+
+func TestVotersAreJudgedByZonesAsByRegions(t *testing.T) {
+	for places, why := range map[string]string{
+		"/a /a /b /c":     `the zone "a"`,
+		"/a /a /b /c!":    `the zone "a"`,
+		"/a /a /b /c-":    "<nil>",
+		"/a /b /c /a":     "<nil>",
+		"e/a e/b c w":     `the region "e"`,
+		"e/a w/a w/b e/b": `outside its home "e"`,
+	} {
+		demand := marked(3, places).Survivability().Demand(keyrules.Placement{Home: []string{"e"}})
+		if got := fmt.Sprint(demand.Check(Copyset{1, 2, 3})); !strings.Contains(got, why) {
+			t.Errorf("the first three of %s: got %s, want %s", places, got, why)
+		}
 	}
 }

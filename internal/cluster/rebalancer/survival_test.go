@@ -158,5 +158,7 @@ func (c *trial) loseDomain(isRegion bool) {
 	for _, m := range lost {
 		m.Start()
 	}
+	isUnready := func(m *cluster.Machine) bool { return !m.Ready() }
+	c.Require("they are ready", time.Minute, func() bool { return !slices.ContainsFunc(lost, isUnready) })
 	c.within(2*time.Minute, nil)
 }

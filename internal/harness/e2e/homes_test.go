@@ -126,3 +126,51 @@ func TestStatusBlamesTheRegionThatIsCutOffThoughItHasMostOfTheNodes(t *testing.T
 		return nil
 	})
 }
+
+func TestTheLastNodeOfAZoneOrARegionLeavesOnlyIfThatIsMeant(t *testing.T) {
+	t.Parallel()
+	for domain, cfg := range map[string]devcluster.Config{
+		"zone":   {Nodes: 4, Zones: 3},
+		"region": {Nodes: 4, Geography: geography.Geography{Regions: []string{"east", "central", "west"}}},
+	} {
+		t.Run(domain, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, cfg)
+			remove := fmt.Sprint("node remove ", c.Node(2).ID())
+			c.verb(remove).fails("one " + domain + " would have most")
+			c.verb(remove + " --survive-less --timeout 2m").prints("is removed")
+			c.verb(remove).prints("is removed")
+			c.Node(2).Kill()
+			c.verb("status --wait 2m").prints(map[string]string{"zone": "One zone has most", "region": "3 of 3 nodes"}[domain])
+		})
+	}
+}
+
+func TestStatusNamesTheRangesThatOneZoneHasMostOf(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 4, Zones: 3, Flags: []string{"--replace-after", "2s"}})
+	c.Node(2).Kill()
+	c.awaitStatus("a crowded range", func(s adminclient.Status) bool {
+		return slices.ContainsFunc(s.Troubled, func(t adminclient.Trouble) bool { return strings.Contains(t.Why, `the zone "zone1"`) })
+	})
+	c.Node(2).Zone = "" // it keeps the one that it had
+	must(t, c.Node(2).Start(t.Context()))
+	c.verb("status --wait 2m").prints("zone3")
+}
+
+func TestARuleThatMatchesNoKeySaysSo(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 1, Replicas: 1})
+	c.verb("stock add store1/kettle 10 delivery").prints()
+	eventually(t, func() error { // the search gives up on a busy machine
+		var rules []struct {
+			MatchesNoKey bool `json:"matches_no_key"`
+		}
+		c.verb("rule set store*/ --together").prints()
+		c.verb("rule set store/*/ --together").prints()
+		if c.verb("rule list --json").decode(&rules); rules[0].MatchesNoKey || !rules[1].MatchesNoKey {
+			return fmt.Errorf("the rules are %+v", rules)
+		}
+		return nil
+	})
+}

@@ -49,3 +49,15 @@ func TestWhyARangeNeedsANode(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoLearnersMayBeMostOfTheVotersByTheTimeThatTheyStop(t *testing.T) {
+	r, v := rosterOf(5), &view{Range: bounded(2, "", "", 5)}
+	for node := uint32(1); node <= 5; node++ {
+		r.present[node].InTouch = []uint32{1, 2, 3, 4, 5}
+		v.replicas = append(v.replicas, &adminpb.Replica{Node: node, Last: 10})
+	}
+	r.wanted, v.leader, v.Members[3].Learner, v.Members[4].Learner = 3, v.replicas[0], true, true
+	if one, both := r.whyNeeded(v, []uint32{4}), r.whyNeeded(v, []uint32{4, 5}); one != "" || both == "" {
+		t.Errorf("one learner is needed since %q, and both since %q", one, both)
+	}
+}

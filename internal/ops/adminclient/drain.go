@@ -3,6 +3,7 @@ package adminclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -14,6 +15,9 @@ import (
 )
 
 const drainPollPeriod = 500 * time.Millisecond
+
+// ErrRemovedAlready refuses to drain a node that has been removed.
+var ErrRemovedAlready = errors.New("has been removed already")
 
 // DrainProgress is how far a node is from having nothing. Its counts include the directory range.
 type DrainProgress struct {
@@ -33,6 +37,9 @@ func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(Dr
 	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
 		return err
+	}
+	if slices.Contains(r.removed, uint32(node)) {
+		return fmt.Errorf("n%d %w", node, ErrRemovedAlready)
 	}
 	if r.nodes[uint32(node)] == nil {
 		return fmt.Errorf("the cluster has no node n%d; larch status lists them", node)

@@ -28,6 +28,7 @@ type roster struct {
 	wanted  int // replicas a range
 	window  time.Duration
 	nodes   map[uint32]*adminpb.Node
+	removed []uint32
 	present map[uint32]*adminpb.Summary
 	absent  map[uint32]error
 	ahead   uint32 // the node whose copy of the directory this is, if not a seed's
@@ -151,6 +152,7 @@ func (c *Client) newRoster(dir *adminpb.DirectoryReply) *roster {
 	r := &roster{
 		client: c, cluster: dir.Cluster, wanted: int(dir.Replicas), window: time.Duration(dir.IdWindowNs),
 		nodes: map[uint32]*adminpb.Node{}, present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{},
+		removed: dir.RemovedIds,
 	}
 	for _, n := range dir.Nodes {
 		r.nodes[n.Id] = n

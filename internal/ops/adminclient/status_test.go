@@ -23,6 +23,8 @@ type gossipless struct {
 	heard    map[uint32]uint32 // the replicas that each node goes by
 	stale    *adminpb.Range    // of which n5 has a replica with no leader, if not nil
 	end      string            // of the one range
+	// rearranging, if set, returns the ranges that the leader lists as such.
+	rearranging func() []*adminpb.Range
 }
 
 func newGossipless() (*gossipless, *Client) {
@@ -56,6 +58,10 @@ func (g *gossipless) answer(_ context.Context, method string, request, reply any
 			}
 		} else if node == 5 && g.stale != nil {
 			summary.Troubled = []*adminpb.Range{g.stale}
+		}
+		if node == 2 && g.rearranging != nil {
+			summary.RearrangingRanges = g.rearranging()
+			summary.HasRules, summary.Rearranging = true, uint32(len(summary.RearrangingRanges))
 		}
 		answer = summary
 	case adminpb.Admin_ListReplicas_FullMethodName:
@@ -129,4 +135,24 @@ func TestStatusNamesKeysThatNoRangeHolds(t *testing.T) {
 			t.Errorf("the status is %+v: %v", s, err)
 		}
 	})
+}
+
+func TestAWaitEndsOnceEachKeyHasBeenSeenToFollowTheRules(t *testing.T) {
+	for secondStart, isWhole := range map[string]bool{"m": true, "k": false} {
+		synctest.Test(t, func(t *testing.T) {
+			g, client := newGossipless()
+			defer client.Close()
+			g.rearranging = func() []*adminpb.Range { // at no moment do all ranges follow
+				if time.Now().Unix()%2 == 0 {
+					return []*adminpb.Range{bounded(3, "c", "m", 3), bounded(4, "a", "d", 3)}
+				}
+				return []*adminpb.Range{bounded(5, secondStart, "", 3)}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			if err := client.AwaitWhole(ctx); (err == nil) != isWhole {
+				t.Errorf("with a second span from %s: %v", secondStart, err)
+			}
+		})
+	}
 }

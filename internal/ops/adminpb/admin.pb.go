@@ -1182,10 +1182,11 @@ type DirectoryReply struct {
 	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`        // removed ones are left out
 	Ranges        []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	IdWindowNs    int64                  `protobuf:"varint,5,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
-	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"` // of the nodes that are left out
-	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                    // that answers
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // up to which its copy has followed the directory
-	HasGaps       bool                   `protobuf:"varint,10,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`              // with the ranges: some keys may lie in none, counting those that are left out
+	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"`    // of the nodes that are left out
+	RemovedIds    []uint32               `protobuf:"varint,70,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"` // likewise
+	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                       // that answers
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                 // up to which its copy has followed the directory
+	HasGaps       bool                   `protobuf:"varint,10,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`                 // with the ranges: some keys may lie in none, counting those that are left out
 	Next          *Place                 `protobuf:"bytes,11,opt,name=next,proto3" json:"next,omitempty"`
 	Rules         []byte                 `protobuf:"bytes,60,opt,name=rules,proto3" json:"rules,omitempty"`                                    // in package keyrules's encoding
 	RulesVersion  int64                  `protobuf:"varint,61,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"` // changes whenever the rules do; zero if there has never been one
@@ -1261,6 +1262,13 @@ func (x *DirectoryReply) GetIdWindowNs() int64 {
 func (x *DirectoryReply) GetRemovedAddrs() []string {
 	if x != nil {
 		return x.RemovedAddrs
+	}
+	return nil
+}
+
+func (x *DirectoryReply) GetRemovedIds() []uint32 {
+	if x != nil {
+		return x.RemovedIds
 	}
 	return nil
 }
@@ -4425,7 +4433,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04from\x18\n" +
 	" \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\x12\x1d\n" +
 	"\n" +
-	"with_rules\x18< \x01(\bR\twithRules\"\x9d\x03\n" +
+	"with_rules\x18< \x01(\bR\twithRules\"\xbe\x03\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -4433,7 +4441,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ranges\x18\x04 \x03(\v2\x15.larch.admin.v1.RangeR\x06ranges\x12 \n" +
 	"\fid_window_ns\x18\x05 \x01(\x03R\n" +
 	"idWindowNs\x12#\n" +
-	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\x12\x12\n" +
+	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\x12\x1f\n" +
+	"\vremoved_ids\x18F \x03(\rR\n" +
+	"removedIds\x12\x12\n" +
 	"\x04node\x18\a \x01(\rR\x04node\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x19\n" +
 	"\bhas_gaps\x18\n" +

@@ -197,7 +197,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 		if n.State != directory.Removed {
 			reply.Nodes = append(reply.Nodes, encodeNode(n))
 		} else {
-			reply.RemovedAddrs = append(reply.RemovedAddrs, n.Addr)
+			reply.RemovedAddrs, reply.RemovedIds = append(reply.RemovedAddrs, n.Addr), append(reply.RemovedIds, uint32(n.ID))
 		}
 	}
 	if request.WithRanges {
