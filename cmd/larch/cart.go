@@ -150,8 +150,8 @@ func lineFields(l client.Line) fields {
 
 type cartListCmd struct {
 	dataFlags
-	Start string `arg:"" optional:"" help:"The first name to list."`
-	End   string `arg:"" optional:"" help:"The name to stop before. The default is no bound."`
+	Start string `arg:"" optional:"" help:"The first name to list." empty:"word"`
+	End   string `arg:"" optional:"" help:"The name to stop before. The default is no bound." empty:"word"`
 	Limit int    `help:"List at most this many; 0 for all." default:"0"`
 }
 

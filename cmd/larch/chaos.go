@@ -34,8 +34,8 @@ type chaosCmd struct {
 	// A stray LARCH_ADDR must not turn a local run on somebody's cluster.
 	Addr      addresses     `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"LARCH_CHAOS_ADDR"`
 	ClusterID clusterID     `help:"With --addr: refuse any cluster but this one." name:"cluster-id" placeholder:"ID"`
-	Certs     certsFolder   `help:"With --addr: use TLS, with this folder's ca.crt and any admin's certificate in it." placeholder:"DIR"`
-	Token     string        `help:"With --addr and --certs: an admin's token, in place of a certificate."`
+	Certs     certsFolder   `help:"With --addr: use TLS, with this folder's ca.crt and any admin's certificate in it." placeholder:"DIR" empty:"variable"`
+	Token     string        `help:"With --addr and --certs: an admin's token, in place of a certificate." empty:"variable"`
 	IDWindow  time.Duration `help:"The nodes' id window. With --addr, give the one that larch status shows." default:"12s" name:"id-window"`
 
 	MinFaults    int `help:"Fail with fewer faults than this." default:"1"`

@@ -14,7 +14,7 @@ func init() {
 
 type completionCmd struct {
 	Shell string   `arg:"" enum:"bash,zsh,fish" help:"bash, zsh or fish. To try it: source <(larch completion bash)"`
-	Words []string `arg:"" optional:"" help:"The script passes a command line here, to be told what may end it."`
+	Words []string `arg:"" optional:"" help:"The script passes a command line here, to be told what may end it." empty:"word"`
 }
 
 // The scripts ask the binary, so they never go out of date. Where it has no suggestion, they offer files.

@@ -26,8 +26,8 @@ func init() {
 type exportCmd struct {
 	File string `arg:"" optional:"" help:"Where to write; by default, standard output." default:"-"`
 	clusterFlags
-	Start string `help:"The first key."`
-	End   string `help:"Stop before this key."`
+	Start string `help:"The first key." empty:"word"`
+	End   string `help:"Stop before this key." empty:"word"`
 	Held  bool   `help:"Add the columns held and shortfall."`
 }
 

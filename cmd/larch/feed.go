@@ -18,8 +18,8 @@ type feedCmd struct {
 }
 
 type feedSpanArgs struct {
-	Start string `arg:"" optional:"" help:"The first key. The default is the first of all."`
-	End   string `arg:"" optional:"" help:"The key before which to stop. The default is none."`
+	Start string `arg:"" optional:"" help:"The first key. The default is the first of all." empty:"word"`
+	End   string `arg:"" optional:"" help:"The key before which to stop. The default is none." empty:"word"`
 }
 
 type feedStartCmd struct {

@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/alecthomas/kong"
 	"golang.org/x/sys/unix"
 
 	"github.com/larchkv/larch/client"
@@ -39,11 +38,6 @@ type feedFollowCmd struct {
 	Exec       string `help:"Give each batch of lines to this shell command, and stop if it fails." placeholder:"COMMAND"`
 
 	warned bool // of the outage that is under way
-}
-
-// Validate is called by kong. Without its consumer or its file, a follower would seem to work, and lose events.
-func (c *feedFollowCmd) Validate(line *kong.Context) error {
-	return refuseEmpty(line, "exec", "cursor-file")
 }
 
 func (c *feedFollowCmd) Run(ctx context.Context) error {

@@ -22,8 +22,8 @@ type clusterFlags struct {
 	// it in scripts. There is no gain to measure. See journal/identity.md.
 	ClusterID clusterID `help:"Refuse any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
 	// Certs and Token are off since a node on loopback has neither: give them if the nodes have --certs, where the cost is stated. See journal/security.md.
-	Certs certsFolder `help:"Use TLS, with this folder's ca.crt and any node's or admin's certificate in it." placeholder:"DIR"`
-	Token string      `help:"Token to present; it needs --certs. The variable keeps it out of the process list."`
+	Certs certsFolder `help:"Use TLS, with this folder's ca.crt and any node's or admin's certificate in it." placeholder:"DIR" empty:"variable"`
+	Token string      `help:"Token to present; it needs --certs. The variable keeps it out of the process list." empty:"variable"`
 	outputFlags
 }
 

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/alecthomas/kong"
-
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/ops/adminclient"
 	"github.com/larchkv/larch/internal/ops/bulk"
@@ -52,11 +50,11 @@ var errSkipped = statusError{3, errors.New("these contents were imported before,
 	"A scheduled feed should give each file its own --id, such as its date")}
 
 // Validate is called by kong.
-func (c *importCmd) Validate(line *kong.Context) error {
+func (c *importCmd) Validate() error {
 	if !slices.Contains([]string{"", ".", ","}, c.DecimalMark) {
 		return fmt.Errorf("--decimal-mark must be a point or a comma, not %q", c.DecimalMark)
 	}
-	return refuseEmpty(line, "id", "key", "count")
+	return nil
 }
 
 func (c *importCmd) Run(ctx context.Context) error {

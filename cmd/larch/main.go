@@ -71,7 +71,7 @@ func newParser() *kong.Kong {
 	for _, v := range verbs {
 		options = append(options, kong.DynamicCommand(v.name, v.help, groupTitles[v.group], v.flags))
 	}
-	return kong.Must(&struct{}{}, options...)
+	return kong.Must(&commandLine{}, options...)
 }
 
 // verbatim takes an argument's bytes as they are. Kong's own way is through

@@ -29,17 +29,17 @@ type startCmd struct {
 	Resp      string    `help:"Address for Redis clients." default:"127.0.0.1:7401"`
 	HTTP      string    `help:"Address for the console, health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
 	Advertise string    `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
-	Join      addresses `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
+	Join      addresses `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT" empty:"variable"`
 	// ClusterID keeps a new node out of another cluster that a wrong --join names. It is off since the id exists only
 	// after larch init: set it from then on. There is no gain to measure. See journal/bugs/stranger-answers-first.md.
-	ClusterID clusterID `help:"Refuse to belong to any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
-	Zone      string    `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`
-	Region    string    `help:"Region that the node is in, such as a data centre. Zones are within regions." placeholder:"NAME"`
+	ClusterID clusterID `help:"Refuse to belong to any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID" empty:"variable"`
+	Zone      string    `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME" empty:"variable"`
+	Region    string    `help:"Region that the node is in, such as a data centre. Zones are within regions." placeholder:"NAME" empty:"variable"`
 	Memory    byteSize  `help:"Memory budget, such as 8GiB. The default is a quarter of the machine's." placeholder:"SIZE"`
 	Cores     int       `help:"Cores to use, or by default all. A node uses at most one for each 128MiB of --memory, or two." placeholder:"N"`
 	// Certs keeps strangers out. It is off so that a node on loopback needs no set-up: set it on any other address. It cost nothing
 	// that could be measured: 9.0 µs a command against 9.7 without, at 300,000 a second, tokens aside. See journal/security.md.
-	Certs string `help:"Folder made by 'larch cert node'. Every port then uses TLS, and clients need tokens." placeholder:"DIR"`
+	Certs string `help:"Folder made by 'larch cert node'. Every port then uses TLS, and clients need tokens." placeholder:"DIR" empty:"variable"`
 	// Insecure saves making certificates and tokens, and by those figures no CPU. It is off since whoever reaches a port can then
 	// change any count. Turn it on only for trials, on a network that nobody else can reach. See journal/security.md.
 	Insecure bool   `help:"Serve off loopback without TLS or tokens."`
@@ -67,6 +67,9 @@ type startCmd struct {
 
 	warnings warnings
 }
+
+// lastFlagWins lets a wrapper put its defaults in front of the flags that it passes on.
+func (*startCmd) lastFlagWins() {}
 
 func (c *startCmd) logLater(found warnings) { c.warnings = found }
 

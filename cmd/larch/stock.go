@@ -240,7 +240,7 @@ func (c *stockReleaseCmd) Run(ctx context.Context) error {
 type stockHoldsCmd struct {
 	dataFlags
 	keyArg
-	After string `help:"List only the holds whose names come after this." placeholder:"HOLD"`
+	After string `help:"List only the holds whose names come after this." placeholder:"HOLD" empty:"word"`
 	Limit int    `help:"List at most this many; 0 for all." default:"0"`
 }
 

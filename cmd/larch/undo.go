@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/alecthomas/kong"
-
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/ops/bulk"
@@ -30,30 +28,10 @@ type undoCmd struct {
 	Import string `arg:"" optional:"" help:"The import's file, or its name from --list. By default, the latest."`
 	clusterFlags
 	ID     string `help:"Choose the import by the --id that it was given, or by its name."`
-	List   bool   `help:"Only list the imports." xor:"consent"`
+	List   bool   `help:"Only list the imports, or those of the file or --id." xor:"consent"`
 	DryRun bool   `help:"Show the plan, and neither ask nor act." xor:"consent"`
 	Yes    bool   `help:"Act without asking." xor:"consent" env:"-"`
 	Backup string `help:"A backup that has the history which the cluster no longer keeps." placeholder:"URL"`
-}
-
-// Validate is called by kong.
-func (c *undoCmd) Validate(line *kong.Context) error {
-	return refuseEmpty(line, "import", "id", "backup")
-}
-
-// refuseEmpty fails if the command line gives one of these flags or arguments an empty word, as a variable that is not
-// set does. That must not pass for leaving it out.
-func refuseEmpty(line *kong.Context, names ...string) error {
-	for _, step := range line.Path {
-		given := step.Positional
-		if step.Flag != nil {
-			given = step.Flag.Value
-		}
-		if given != nil && slices.Contains(names, given.Name) && given.Target.String() == "" {
-			return fmt.Errorf("%s is empty: give it a value, or leave it out", given.ShortSummary())
-		}
-	}
-	return nil
 }
 
 func (c *undoCmd) Run(ctx context.Context) error {
@@ -67,6 +45,7 @@ func (c *undoCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.List {
+		imports = slices.DeleteFunc(imports, func(past bulk.PastImport) bool { return !c.describes(past) })
 		return c.print(imports, func() { printImports(imports) })
 	}
 	undo, err := c.prepare(ctx, imports)
@@ -77,7 +56,7 @@ func (c *undoCmd) Run(ctx context.Context) error {
 		return err
 	}
 
-	view := viewOfUndo(undo.PastImport, undo.Plan())
+	view := viewOfUndo(imports, undo.PastImport, undo.Plan())
 	if c.DryRun {
 		return c.print(view, func() { view.printPlan(stdout) })
 	}
@@ -90,7 +69,7 @@ func (c *undoCmd) Run(ctx context.Context) error {
 	} else if err != nil {
 		return fmt.Errorf("%w; run larch undo --id %s to go on", err, undo.ID)
 	}
-	view = viewOfUndo(undo.PastImport, outcome)
+	view = viewOfUndo(imports, undo.PastImport, outcome)
 	return c.print(view, func() { view.printOutcome(stdout, "Reversed") })
 }
 
@@ -110,12 +89,21 @@ func (c *undoCmd) prepare(ctx context.Context, imports []bulk.PastImport) (*bulk
 	return undo, undo.CatchUp(ctx)
 }
 
-// choose returns the place of the latest import that the flags describe.
+// describes reports whether the command line fits an import.
+func (c *undoCmd) describes(past bulk.PastImport) bool {
+	named := isOfFile(past, c.Import) || slices.Contains([]string{"", past.ID, past.Name}, c.Import)
+	return named && (c.ID == "" || c.ID == past.Name || c.ID == past.ID)
+}
+
+func isOfFile(past bulk.PastImport, file string) bool {
+	return past.File != "" && filepath.Clean(past.File) == filepath.Clean(file)
+}
+
+// choose returns the place of the latest import that the command line describes, even if that is undone. Otherwise
+// each repeat of an undo would reverse one more delivery of a nightly file.
 func (c *undoCmd) choose(imports []bulk.PastImport) (int, error) {
 	for i, past := range slices.Backward(imports) {
-		sameFile := past.File != "" && filepath.Clean(past.File) == filepath.Clean(c.Import)
-		named := sameFile || slices.Contains([]string{"", past.ID, past.Name}, c.Import)
-		if named && (c.ID == "" || c.ID == past.Name || c.ID == past.ID) {
+		if c.describes(past) {
 			return i, nil
 		}
 	}
@@ -144,10 +132,10 @@ func (c *undoCmd) readBackup(ctx context.Context, undo *bulk.Undo) error {
 }
 
 func printImports(imports []bulk.PastImport) {
-	list := newTable("IMPORT", "BEGAN", "FILE", "ID", "ROWS", "STATE")
+	list := newTable("IMPORT", "BEGAN", "FILE", "ID", "ROWS", "STATE", "FIRST KEY")
 	for _, past := range imports {
 		list.row(legible(past.ID), past.Began.Format(time.RFC3339), legible(past.File),
-			legible(past.Name), past.Rows, stateOf(past))
+			legible(past.Name), past.Rows, stateOf(past), legible(past.FirstKey))
 	}
 	list.flush()
 }
@@ -172,12 +160,19 @@ type undoView struct {
 	Changes  []bulk.Reversal `json:"changes"` // the first few
 	Skipped  []bulk.Reversal `json:"skipped"`
 	Short    []bulk.Reversal `json:"short"`
+	// Standing has the other imports of the same file that are not wholly undone, the latest first.
+	Standing []bulk.PastImport `json:"standing"`
 }
 
-func viewOfUndo(past bulk.PastImport, plan []bulk.Reversal) undoView {
+func viewOfUndo(imports []bulk.PastImport, past bulk.PastImport, plan []bulk.Reversal) undoView {
 	const shownChanges = 20
 	none := []bulk.Reversal{}
-	v := undoView{PastImport: past, Changes: none, Skipped: none, Short: none}
+	v := undoView{PastImport: past, Changes: none, Skipped: none, Short: none, Standing: []bulk.PastImport{}}
+	for _, other := range slices.Backward(imports) {
+		if stands := !other.Undone || other.Undoing; stands && other.ID != past.ID && isOfFile(other, past.File) {
+			v.Standing = append(v.Standing, other)
+		}
+	}
 	for _, r := range plan {
 		if r.Earlier {
 			v.Earlier++
@@ -215,5 +210,17 @@ func (v undoView) printOutcome(out io.Writer, verb string) {
 		verb, plural(v.Reversed, "key"), len(v.Short), len(v.Skipped))
 	if v.Earlier > 0 {
 		fmt.Fprintf(out, "An earlier run had reversed %s.\n", plural(v.Earlier, "key"))
+	}
+	v.printStanding(out)
+}
+
+func (v undoView) printStanding(out io.Writer) {
+	const shownImports = 10
+	for _, other := range v.Standing[:min(len(v.Standing), shownImports)] {
+		fmt.Fprintf(out, "Still standing: this file's import of %s, whose keys begin at %s; to reverse it: larch undo %s\n",
+			other.Began.Format(time.RFC3339), legible(other.FirstKey), legible(other.ID))
+	}
+	if more := len(v.Standing) - shownImports; more > 0 {
+		fmt.Fprintf(out, "Still standing: %s of this file; see larch undo --list\n", plural(more, "older import"))
 	}
 }

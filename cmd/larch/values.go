@@ -56,12 +56,12 @@ func (c *getCmd) Run(ctx context.Context) error {
 type putCmd struct {
 	dataFlags
 	keyArg
-	Value string `arg:"" help:"The value; - reads it from standard input."`
+	Value string `arg:"" help:"The value; - reads it from standard input." empty:"word"`
 	// These are SET's NX and XX, for a write that must not replace a value, or must not make one. They are off as in Redis.
 	// There is no gain to measure, and the journal has no entry on them.
 	IfAbsent  bool    `help:"Only if the key has no value." xor:"condition"`
 	IfPresent bool    `help:"Only if the key has a value." xor:"condition"`
-	IfEq      *string `help:"Only if the key has this value." xor:"condition" placeholder:"VALUE"`
+	IfEq      *string `help:"Only if the key has this value." xor:"condition" placeholder:"VALUE" empty:"word"`
 }
 
 func (c *putCmd) Run(ctx context.Context) (err error) {
@@ -131,8 +131,8 @@ func (c *incrCmd) Run(ctx context.Context) error {
 
 type scanCmd struct {
 	dataFlags
-	Start string `arg:"" optional:"" help:"The first key to list."`
-	End   string `arg:"" optional:"" help:"The key to stop before. The default is no bound."`
+	Start string `arg:"" optional:"" help:"The first key to list." empty:"word"`
+	End   string `arg:"" optional:"" help:"The key to stop before. The default is no bound." empty:"word"`
 	Limit int    `help:"List at most this many; 0 for all." default:"0"`
 }
 

@@ -97,6 +97,7 @@ type PastImport struct {
 	File     string    `json:"file"`
 	Began    time.Time `json:"began"`
 	Rows     int64     `json:"rows"`
+	FirstKey string    `json:"-"` // tells apart the imports of one file under several templates
 	Finished bool      `json:"finished"`
 	Undone   bool      `json:"undone"`            // an undo has at least begun
 	Undoing  bool      `json:"undoing,omitempty"` // that undo is running, or has stopped part way
@@ -114,7 +115,10 @@ func PastImports(ctx context.Context, cluster *client.Client) ([]PastImport, err
 		r := &record{cluster: cluster, key: item.Key, stored: item.Value}
 		if json.Unmarshal(item.Value, &r.progress) == nil && r.Origin != nil {
 			o := r.Origin
-			all = append(all, PastImport{r.ID, o.Name, o.File, o.Began, o.Rows, r.finished(), r.Undone, r.Undoing, r})
+			all = append(all, PastImport{
+				ID: r.ID, Name: o.Name, File: o.File, Began: o.Began, Rows: o.Rows, FirstKey: string(o.First),
+				Finished: r.finished(), Undone: r.Undone, Undoing: r.Undoing, record: r,
+			})
 		}
 	}
 	slices.SortFunc(all, func(a, b PastImport) int { return a.record.Origin.compare(b.record.Origin) })
