@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"time"
 	"unicode/utf8"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/ticks"
 )
 
 func init() { register(using, "feed", "Follow the changes of counts.", &feedCmd{}) }
@@ -62,7 +65,9 @@ type feedReadCmd struct {
 func (c *feedReadCmd) Run(ctx context.Context) error {
 	return c.with(ctx, func(db *client.Client) error {
 		cursor, events, err := c.read(ctx, db, c.Cursor, c.Limit, c.Wait)
-		if err != nil {
+		if errors.Is(err, client.ErrTrimmed) {
+			return c.blameHistory(ctx, err)
+		} else if err != nil {
 			return err
 		}
 		return c.print(fields{"cursor": cursor, "events": eventsJSON(events)}, func() {
@@ -70,6 +75,28 @@ func (c *feedReadCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(stdout, "\nNext cursor: %s\n", cursor)
 		})
 	})
+}
+
+const historyIsOff = "the cluster keeps no history; larch config set history 1h turns that on"
+
+// isHistoryOff reports whether the cluster is known to keep no history. Not every token may ask.
+func (f clusterFlags) isHistoryOff(ctx context.Context) bool {
+	cluster := f.admin()
+	defer cluster.Close()
+	settings, _ := cluster.Settings(ctx, "history")
+	if len(settings) != 1 {
+		return false
+	}
+	kept, err := ticks.ParseDuration("history", settings[0].Value)
+	return err == nil && kept == 0
+}
+
+// blameHistory replaces a TRIMMED refusal if the history is off, since its advice to start a new feed is then useless.
+func (f clusterFlags) blameHistory(ctx context.Context, refusal error) error {
+	if f.isHistoryOff(ctx) {
+		return errors.New("every cursor is TRIMMED, since " + historyIsOff)
+	}
+	return refusal
 }
 
 type stockHistoryCmd struct {
@@ -87,6 +114,9 @@ func (c *stockHistoryCmd) Run(ctx context.Context) error {
 				return err
 			}
 			events = append(events, e)
+		}
+		if len(events) == 0 && c.isHistoryOff(ctx) {
+			fmt.Fprintln(os.Stderr, "larch:", historyIsOff)
 		}
 		return c.print(eventsJSON(events), func() { printEvents(events) })
 	})

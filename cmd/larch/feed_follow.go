@@ -9,16 +9,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"os/exec"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 const (
@@ -37,6 +33,7 @@ type feedFollowCmd struct {
 	CursorFile string `help:"Keep the cursor in this file, and go on from there if it has one." placeholder:"FILE"`
 	Exec       string `help:"Give each batch of lines to this shell command, and stop if it fails." placeholder:"COMMAND"`
 
+	output output
 	warned bool // of the outage that is under way
 }
 
@@ -47,26 +44,110 @@ func (c *feedFollowCmd) Run(ctx context.Context) error {
 		}
 	}
 	cursor, err := c.savedCursor()
-	if err == nil && cursor != "" && c.Exec == "" && outputEndsWithinALine() {
-		_, err = fmt.Fprintln(stdout) // or the first repeated event would be joined to that line, and be unreadable
-	}
 	if err != nil {
 		return err
 	}
-	return c.with(ctx, func(db *client.Client) error {
-		if cursor == "" {
-			if cursor, err = db.FeedStart(ctx, c.Start, c.End); err != nil {
-				return err
-			}
+	if c.output, err = c.chooseOutput(); err != nil {
+		return err
+	}
+	if cursor != "" && c.Exec == "" && outputEndsWithinALine() {
+		// Otherwise the first repeated event would be joined to that line, and be unreadable.
+		if _, err := fmt.Fprintln(stdout); err != nil {
+			return err
 		}
-		for err = c.save(cursor); err == nil && ctx.Err() == nil; {
-			cursor, err = c.deliverNext(ctx, db, cursor)
+	}
+	return c.with(ctx, func(db *client.Client) error { return c.follow(ctx, db, cursor) })
+}
+
+func (c *feedFollowCmd) chooseOutput() (output, error) {
+	switch {
+	case c.Exec != "":
+		return shellCommand(c.Exec), nil
+	case c.CursorFile == "":
+		return printer{}, nil
+	}
+	return confirmingOutput()
+}
+
+// follow delivers the events after a cursor, or from now if that is empty, until ctx ends.
+func (c *feedFollowCmd) follow(ctx context.Context, db *client.Client, cursor string) (err error) {
+	if cursor != "" {
+		if err := c.repeatLastBatch(ctx); err != nil && ctx.Err() == nil {
+			return err
+		} else if err != nil {
+			return nil // an interrupt is no failure, and the batch is still kept
 		}
-		if errors.Is(err, client.ErrTrimmed) && c.CursorFile != "" {
-			return fmt.Errorf("%w; to start again from now, remove %s", err, c.CursorFile)
+	} else {
+		if cursor, err = db.FeedStart(ctx, c.Start, c.End); err == nil && c.CursorFile != "" {
+			err = c.forgetLastBatch()
 		}
+		if err != nil {
+			return err
+		}
+	}
+	for err = c.save(cursor); err == nil && ctx.Err() == nil; {
+		if c.isToStream() && readerLeavesWithin(0) {
+			return errReaderLeft
+		}
+		cursor, err = c.deliverNext(ctx, db, cursor)
+	}
+	if errors.Is(err, client.ErrTrimmed) {
+		return c.explainTrimmed(ctx, db, cursor, err)
+	}
+	if err == nil && c.isToStream() && !readerLeavesWithin(0) {
+		return c.forgetLastBatch() // the reader has outlived this run, and has the lines
+	}
+	return err
+}
+
+// explainTrimmed says why the cluster has refused a cursor, and what to do.
+func (c *feedFollowCmd) explainTrimmed(ctx context.Context, db *client.Client, cursor string, refusal error) error {
+	if isOther, _ := isOtherFeed(ctx, db, cursor); isOther {
+		return c.otherFeedError()
+	}
+	if refusal = c.blameHistory(ctx, refusal); c.CursorFile == "" {
+		return refusal
+	}
+	return fmt.Errorf("%w; to start again from now, remove %s", refusal, c.CursorFile)
+}
+
+func (c *feedFollowCmd) otherFeedError() error {
+	return fmt.Errorf("the cursor is of another cluster than the one at %s, or is from before a restore or a recovery, "+
+		"so it is TRIMMED there. Check --addr. If that is right, read the counts afresh, and follow with a new cursor file",
+		strings.Join(c.Addr, ","))
+}
+
+// isOtherFeed reports whether a cursor is of another cluster than db's, or from before its restore or recovery.
+func isOtherFeed(ctx context.Context, db *client.Client, cursor string) (bool, error) {
+	ours, err := command.ParseCursor(cursor)
+	if err != nil {
+		return false, err
+	}
+	started, err := db.FeedStart(ctx, ours.Start, ours.End)
+	if err != nil {
+		return false, err
+	}
+	theirs, err := command.ParseCursor(started)
+	return err == nil && theirs.Lineage != ours.Lineage, err
+}
+
+// checkNotReplaced fails if another cluster has taken the addresses. The follower's own client keeps to its cluster,
+// and so takes that for an outage without end. A new one meets whatever is there now.
+func (c *feedFollowCmd) checkNotReplaced(ctx context.Context, cursor string) error {
+	anyCluster := c.dataFlags
+	anyCluster.ClusterID = clusterID{}
+	var isOther bool
+	err := anyCluster.with(ctx, func(db *client.Client) (err error) {
+		isOther, err = isOtherFeed(ctx, db, cursor)
 		return err
 	})
+	switch {
+	case isOther:
+		return c.otherFeedError()
+	case errors.Is(err, client.ErrUnauthenticated): // a restored cluster has tokens of its own
+		return err
+	}
+	return nil
 }
 
 // savedCursor returns the cursor in the file, or "" if there is none yet.
@@ -112,15 +193,18 @@ func (c *feedFollowCmd) deliverNext(ctx context.Context, db *client.Client, curs
 	next, events, err := c.read(ctx, db, cursor, command.MaxPageItems, followWait)
 	if errors.Is(err, client.ErrTryAgain) {
 		if !c.warned && ctx.Err() == nil {
-			fmt.Fprintf(os.Stderr, "larch: still trying: %v\n", err)
+			fmt.Fprintf(os.Stderr, "larch: still trying: %s\n", withoutProgramName(err))
 		}
 		c.warned = true
 		time.Sleep(followPause)
-		return cursor, nil
+		return cursor, c.checkNotReplaced(ctx, cursor)
 	}
 	c.warned = false
 	if err == nil && len(events) > 0 {
-		err = c.deliver(ctx, events)
+		var lines []byte
+		if lines, err = c.linesOf(events); err == nil {
+			err = c.deliver(ctx, lines)
+		}
 	}
 	switch {
 	case err != nil && ctx.Err() != nil: // an interrupt is no failure, and the next run repeats these events
@@ -131,36 +215,50 @@ func (c *feedFollowCmd) deliverNext(ctx context.Context, db *client.Client, curs
 	return next, c.save(next)
 }
 
-func (c *feedFollowCmd) deliver(ctx context.Context, events []client.Event) error {
-	lines, err := c.linesOf(events)
-	if err != nil {
+// deliver returns once a batch's lines have arrived.
+//
+// A stream's reader may then still have them in its buffer, and lose them in a crash. It shows that it has got past
+// them only by reading the next batch. Until then they are kept in a file, and the next run begins with them. Holding
+// back the cursor instead would let it grow older than the history, if the feed were quiet.
+func (c *feedFollowCmd) deliver(ctx context.Context, lines []byte) error {
+	if err := c.output.deliver(ctx, lines); err != nil || !c.isToStream() {
 		return err
 	}
-	if c.Exec != "" {
-		if err := c.runConsumer(ctx, lines); err != nil {
-			return fmt.Errorf("the command of --exec failed, so the cursor stays before its events: %w", err)
-		}
-		return nil
-	}
-	if err := writeLines(dataOut(), lines); err != nil || c.CursorFile == "" {
+	return writeWhole(c.lastBatchFile(), func(w io.Writer) error {
+		_, err := w.Write(lines)
 		return err
-	}
-	return awaitOutput(ctx)
+	})
 }
 
-// runConsumer runs the command of --exec on some lines. Its exit status alone says whether they were delivered.
-func (c *feedFollowCmd) runConsumer(ctx context.Context, lines []byte) error {
-	consumer := exec.CommandContext(ctx, "/bin/sh", "-c", c.Exec)
-	consumer.Stdout, consumer.Stderr = os.Stdout, os.Stderr
-	input, err := consumer.StdinPipe()
-	if err != nil {
+func (c *feedFollowCmd) isToStream() bool {
+	_, is := c.output.(stream)
+	return is
+}
+
+func (c *feedFollowCmd) lastBatchFile() string { return c.CursorFile + ".last" }
+
+// repeatLastBatch delivers the lines that the last run's reader may have lost.
+func (c *feedFollowCmd) repeatLastBatch(ctx context.Context) error {
+	lines, err := os.ReadFile(c.lastBatchFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	go func() { // Run closes the pipe as it returns, which ends a write that nobody reads
-		_ = writeLines(input, lines)
-		input.Close()
-	}()
-	return consumer.Run()
+	if !bytes.HasSuffix(lines, []byte("\n")) {
+		return fmt.Errorf("%s does not hold the lines of a follower; move it away", c.lastBatchFile())
+	}
+	if err := c.output.deliver(ctx, lines); err != nil || c.isToStream() {
+		return err
+	}
+	return c.forgetLastBatch()
+}
+
+func (c *feedFollowCmd) forgetLastBatch() error {
+	if err := os.Remove(c.lastBatchFile()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // linesOf returns a line for each event.
@@ -182,57 +280,4 @@ func (c *feedFollowCmd) linesOf(events []client.Event) ([]byte, error) {
 		}
 	}
 	return lines.Bytes(), nil
-}
-
-// writeLines writes whole lines, in pieces that a pipe takes whole or not at all. So a reader is not left with half of
-// a line when this process is killed.
-func writeLines(out io.Writer, lines []byte) error {
-	const atomicPipeBytes = 4096
-	for len(lines) > 0 {
-		end := bytes.LastIndexByte(lines[:min(len(lines), atomicPipeBytes)], '\n') + 1
-		if end == 0 { // the first line is longer than that
-			end = bytes.IndexByte(lines, '\n') + 1
-		}
-		if _, err := out.Write(lines[:end]); err != nil {
-			return err
-		}
-		lines = lines[end:]
-	}
-	return nil
-}
-
-// awaitOutput returns once what has been printed is on the disk, or has been read from its pipe.
-func awaitOutput(ctx context.Context) error {
-	const lookMillis = 2
-	output, err := os.Stdout.Stat()
-	if err != nil {
-		return err
-	}
-	if output.Mode().IsRegular() {
-		return os.Stdout.Sync()
-	}
-	for output.Mode()&fs.ModeNamedPipe != 0 && ctx.Err() == nil && rawconn.UnreadAt(uintptr(unix.Stdout)) > 0 {
-		// A poll for no event pauses, and ends early only if the pipe has no reader any more.
-		if closed, _ := unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdout)}}, lookMillis); closed > 0 {
-			return errors.New("the reader of standard output has left, and has not read all the events")
-		}
-	}
-	return ctx.Err()
-}
-
-// outputEndsWithinALine reports whether standard output is a file whose last line is cut short, as a power cut can
-// leave it. A file that cannot be read is taken to be whole.
-func outputEndsWithinALine() bool {
-	output, err := os.Stdout.Stat()
-	if err != nil || !output.Mode().IsRegular() || output.Size() == 0 {
-		return false
-	}
-	file, err := os.Open("/dev/stdout") // standard output itself may be open only for writing
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	var last [1]byte
-	_, err = file.ReadAt(last[:], output.Size()-1)
-	return err == nil && last[0] != '\n'
 }

@@ -14,7 +14,6 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -153,8 +152,7 @@ func main() {
 		if _, logs := verbOf(chosen).(ownLog); logs {
 			time.AfterFunc(logFlushLimit, func() { os.Exit(1) })
 		}
-		// The client's errors name the program already.
-		fmt.Fprintln(os.Stderr, "larch:", strings.TrimPrefix(err.Error(), "larch: "))
+		fmt.Fprintln(os.Stderr, "larch:", withoutProgramName(err))
 		os.Exit(exitStatus(err))
 	}
 }

@@ -1,6 +1,6 @@
 # A follower could lose or spoil events, and some mistakes in sourcing were accepted
 
-**Fixed**, except for the last three rows. An independent review found these by using the commands as a shop would, from the manual. None had been released.
+**Fixed**, except for the last three rows, of which [two were mended later](follower-passes-undelivered-events.md). An independent review found these by using the commands as a shop would, from the manual. None had been released.
 
 | What happened | Now | Test |
 |---|---|---|

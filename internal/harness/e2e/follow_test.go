@@ -1,0 +1,133 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
+)
+
+func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 1})
+	for kind, connect := range map[string]func() (_, _ *os.File, _ error){"pipe": os.Pipe, "socket": socketPair} {
+		file := filepath.Join(t.TempDir(), "cursor")
+		must(t, os.WriteFile(file, []byte(c.send("FEED.START", kind, kind+"0")), 0o600))
+		follow := func() (*exec.Cmd, *os.File) {
+			reader, writer, err := connect()
+			must(t, err)
+			follower, _ := c.followFeed(writer, kind, kind+"0", "--cursor-file", file)
+			writer.Close()
+			t.Cleanup(func() { reader.Close() })
+			return follower, reader
+		}
+		expect := func(reader io.Reader, id string) {
+			t.Helper()
+			if line, err := bufio.NewReader(reader).ReadString('\n'); !strings.Contains(line, id) {
+				t.Fatalf("the %s gave %q, and not %s: %v", kind, line, id, err)
+			}
+		}
+		awaitCursor := func() {
+			shows(t, func() string {
+				return c.send("FEED.READ", strings.TrimSpace(contentOf(file)()), "WAIT", 300)
+			}, ` \[\]\]$`)
+		}
+
+		// The reader takes one byte, and leaves.
+		c.send("STOCK.ADD", kind, 1, "first")
+		follower, reader := follow()
+		_, err := reader.Read(make([]byte, 1))
+		must(t, err)
+		if reader.Close(); follower.Wait() == nil {
+			t.Errorf("the follower succeeds without the reader of its %s", kind)
+		}
+		if rest := c.send("FEED.READ", strings.TrimSpace(contentOf(file)())); !strings.Contains(rest, "first") {
+			t.Errorf("the cursor has passed what is unread in a %s", kind)
+		}
+
+		// The reader takes the whole line, and crashes with that in its buffer.
+		follower, reader = follow()
+		expect(reader, "first")
+		awaitCursor()
+		if reader.Close(); follower.Wait() == nil {
+			t.Errorf("the follower succeeds without the reader of its %s", kind)
+		}
+
+		// The reader outlives the follower, so nothing is repeated.
+		follower, reader = follow()
+		expect(reader, "first")
+		c.send("STOCK.ADD", kind, 1, "second")
+		expect(reader, "second")
+		awaitCursor()
+		must(t, follower.Process.Signal(os.Interrupt))
+		must(t, follower.Wait())
+		c.send("STOCK.ADD", kind, 1, "third")
+		_, reader = follow()
+		expect(reader, "third")
+	}
+}
+
+func TestAFollowerRefusesAnOutputThatConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	var said strings.Builder
+	follower := exec.CommandContext(bounded(t), devtest.Binary(t), "feed", "follow", "--addr", "127.0.0.1:1",
+		"--cursor-file", filepath.Join(t.TempDir(), "cursor"))
+	if follower.Stderr = &said; follower.Run() == nil || !strings.Contains(said.String(), "cannot say whether") {
+		t.Errorf("a follower into %s says %q", os.DevNull, &said)
+	}
+}
+
+func TestAFollowerFailsOnceItsClusterHasBeenReplaced(t *testing.T) {
+	t.Parallel()
+	c, file := start(t, devcluster.Config{Nodes: 1}), filepath.Join(t.TempDir(), "cursor")
+	follower, _ := c.followFeed(os.Stdout, "--cursor-file", file, "--exec", "cat", "--timeout", "2s")
+	shows(t, contentOf(file), `\w`)
+	c.Node(0).Kill()
+	must(t, os.RemoveAll(c.Node(0).Data))
+	must(t, c.Node(0).Spawn())
+	c.verb("init --replicas 1").prints()
+	if follower.Wait(); follower.ProcessState.ExitCode() != 1 {
+		t.Errorf("the follower ends with %v", follower.ProcessState)
+	}
+	c.verb("feed follow --cursor-file "+file).fails("another cluster", "Check --addr")
+
+	c.verb("config set history 0").prints()
+	cursor := c.send("FEED.START", "", "")
+	eventually(t, func() error {
+		c.send("STOCK.ADD", "k", 1, time.Now().String())
+		if said := c.verb("feed read " + cursor).stderr; !strings.Contains(said, "keeps no history") {
+			return fmt.Errorf("with the history off, feed read says %q", said)
+		}
+		return nil
+	})
+	if said := c.verb("stock history other").stderr; !strings.Contains(said, "keeps no history") {
+		t.Errorf("with the history off, stock history says %q", said)
+	}
+}
+
+func TestAnInterruptedFollowerEndsItsCommandsChildren(t *testing.T) {
+	t.Parallel()
+	c, file := start(t, devcluster.Config{Nodes: 1}), filepath.Join(t.TempDir(), "cursor")
+	must(t, os.WriteFile(file, []byte(c.send("FEED.START", "", "")), 0o600))
+	c.send("STOCK.ADD", "k", 1, "delivery")
+	reader, writer, err := os.Pipe()
+	must(t, err)
+	defer reader.Close()
+	follower, _ := c.followFeed(writer, "--cursor-file", file, "--exec", "(echo; sleep 60; echo survivor); true")
+	writer.Close()
+	_, err = reader.Read(make([]byte, 1))
+	must(t, err)
+	must(t, follower.Process.Signal(syscall.SIGTERM))
+	if rest, _ := io.ReadAll(reader); len(rest) > 0 { // which ends when no process has the pipe any more
+		t.Errorf("after the interrupt, the command's child printed %q", rest)
+	}
+}
