@@ -696,3 +696,7 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | The recorder's trials in regions | They go on after a failed wait, so that their record is judged. | As strict: they still fail. |
 | The recorder's new check `lost-region-not-named` | After it had failed, and before it landed, it came to allow 10 s, and any problem if the region is only cut off. | **Looser** than its first draft. The manual promises no more. |
 | The simulator's `finishUpgrade` | Only a folder's rise to the new format counts as the beginning of finalizing. A new folder's rise to the founders' format did too. | As strict wherever finalizing has begun. |
+
+| Test | What changed | Why |
+|---|---|---|
+| `FuzzExportedKey`, and one row of `TestADoubtfulFileIsRefusedWithItsLineAndCause` | Under an export's header, a cell such as `'=1+1` is now read as the escaped key, and reported as tidied. It was refused. The row has a cell that no export writes. | **Looser.** The same bytes are [an export that a spreadsheet has saved](bugs/export-does-not-survive-spreadsheet.md). |

@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	// These authorities are trusted only where the system has none, as in the container's image.
+	_ "golang.org/x/crypto/x509roots/fallback"
+
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/ops/archive"
 	"github.com/larchkv/larch/internal/ops/objects"

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 
@@ -82,15 +83,22 @@ func (c *exportCmd) write(to io.Writer, scan iter.Seq2[client.Row, error]) (int6
 
 // writeWhole gives a file its name last, so that half an export is never taken for a whole one. Until then it has a name that no other run has.
 func writeWhole(path string, write func(io.Writer) error) error {
-	path, mode, err := replaceable(path)
+	path, old, err := replaceable(path)
 	if err != nil {
 		return err
+	}
+	mode := os.FileMode(0o666)
+	if old != nil {
+		mode = 0o600 // until it has the old file's owner
 	}
 	partial, err := os.OpenFile(fmt.Sprintf("%s.%.8s.partial", path, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(partial.Name())
+	if old != nil {
+		inheritAccess(partial, old)
+	}
 	if err := errors.Join(write(&syncingWriter{file: partial}), partial.Sync(), partial.Close()); err != nil {
 		return err
 	}
@@ -104,18 +112,29 @@ func writeWhole(path string, write func(io.Writer) error) error {
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-// replaceable returns the file that a path leads to, and its mode. A rename would replace a link, a pipe or a device itself.
-func replaceable(path string) (string, os.FileMode, error) {
+// inheritAccess gives a file the owner, group and mode of the one that it replaces, as far as this user and the file
+// system allow. Only root may give a file away, and some file systems keep none of the three.
+func inheritAccess(file *os.File, old os.FileInfo) {
+	owner := old.Sys().(*syscall.Stat_t)
+	if file.Chown(int(owner.Uid), int(owner.Gid)) != nil {
+		_ = file.Chown(-1, int(owner.Gid))
+	}
+	_ = file.Chmod(old.Mode().Perm())
+}
+
+// replaceable returns the file that a path leads to, and describes it if it exists. A rename would replace a link,
+// a pipe or a device itself.
+func replaceable(path string) (string, os.FileInfo, error) {
 	if _, err := os.Lstat(path); err != nil {
-		return path, 0o666, nil
+		return path, nil, nil
 	}
 	output, _ := os.Stdout.Stat()
 	info, err := os.Stat(path)
 	if err != nil || !info.Mode().IsRegular() || os.SameFile(info, output) {
-		return "", 0, fmt.Errorf("%s is not a file that can be replaced; leave it out to write to standard output", path)
+		return "", nil, fmt.Errorf("%s is not a file that can be replaced; leave it out to write to standard output", path)
 	}
 	path, err = filepath.EvalSymlinks(path)
-	return path, info.Mode().Perm(), err
+	return path, info, err
 }
 
 // syncingWriter syncs a file as it grows. One sync of a whole export would hold up those of a node on the same disk.

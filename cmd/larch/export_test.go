@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -47,5 +48,21 @@ func TestAnExportReplacesNothingButAFile(t *testing.T) {
 	}
 	if info, _ := os.Stat("counts.csv"); info.Mode() != 0o600 {
 		t.Errorf("its mode has become %v", info.Mode())
+	}
+}
+
+func TestAnExportKeepsTheOldFilesOwnerAndMode(t *testing.T) {
+	path, owner := filepath.Join(t.TempDir(), "counts.csv"), os.Getuid()
+	if owner == 0 {
+		owner = 1000
+	}
+	err := errors.Join(os.WriteFile(path, nil, 0o600), os.Chmod(path, 0o666), os.Chown(path, owner, -1),
+		writeWhole(path, func(io.Writer) error { return nil }))
+	if err != nil {
+		t.Fatal(err)
+	}
+	info, _ := os.Stat(path)
+	if got := info.Sys().(*syscall.Stat_t).Uid; int(got) != owner || info.Mode() != 0o666 {
+		t.Errorf("the file is now user %d's, with mode %v", got, info.Mode())
 	}
 }

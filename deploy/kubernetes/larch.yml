@@ -132,7 +132,10 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/larch}
             - {name: certs, mountPath: /etc/larch/certs, readOnly: true}
+            # larch import sorts its rows here, and larch restore its history.
+            - {name: tmp, mountPath: /tmp}
       volumes:
+        - {name: tmp, emptyDir: {}}
         - name: certs
           secret: {secretName: larch-node, defaultMode: 0440}
   volumeClaimTemplates:

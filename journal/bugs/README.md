@@ -99,6 +99,9 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A verb ignored an empty flag, and the first use of a repeated one](verb-ignores-a-word.md)
 - [An undo of a file said nothing of that file's other imports](undo-silent-on-other-imports.md)
 - [The feed's follower passed events that nobody had read, and waited for ever after a restore](follower-passes-undelivered-events.md)
+- [A spreadsheet changed an export's codes, and the saved file was refused](export-does-not-survive-spreadsheet.md)
+- [A backup misread a credential_process, Amazon's endpoints and a remote folder](backup-store-settings-misread.md)
+- [The shipped pod had no temporary folder, and its image no authorities](pod-lacks-what-verbs-need.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
 - [A node that returned after `larch recover` undid later writes, and differed from the others](absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](activate-through-stale-node.md)

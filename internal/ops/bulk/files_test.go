@@ -160,7 +160,7 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{saved("KET-2", "KET\u00a02"), Format{}, 3, "U+00A0"},
 		{saved("KET-2", "KET-2\x00"), Format{}, 3, "U+0000"},
 		{saved("KET-2", `" KET-2"`), Format{}, 3, "inside its quotes"},
-		{saved("KET-2", "'=1+1"), Format{}, 3, `write it as "'=1+1"`},
+		{saved("KET-2", "'=1 + 1"), Format{}, 3, `write it as "'=1%20+%201"`},
 		{saved("KET-2", "CUP-1 "), Format{}, 3, "also on line 2"},
 		{saved("KET-2,12", "KET-2;12,00"), Format{}, 3, "decimal comma"},
 		{cleanFile + "** TOTAL: **,1262\n", Format{}, 5, "totals"},
@@ -265,7 +265,10 @@ func FuzzExportedKey(f *testing.F) {
 		if got, err := read(t, earlier.String(), Format{}, pieceBytes); err == nil && got != want {
 			// Such a file is byte for byte what a person saves with a stray space, so the user is told instead.
 			lostSpaceAtEnd := got == strings.TrimSpace(key)+"=7" && strings.HasPrefix(key, strings.TrimSpace(key))
-			if !lostSpaceAtEnd || checked(t, earlier.String()).Tidied.Rows != 1 {
+			// So is one that has a key in the escaped form, and an export that a spreadsheet has saved.
+			meant := strings.TrimSuffix(got, "=7")
+			isSavedExport := meant != "" && string(appendKey(nil, meant)) == `"`+key+`"`
+			if !lostSpaceAtEnd && !isSavedExport || checked(t, earlier.String()).Tidied.Rows != 1 {
 				t.Errorf("%q silently gave %q", &earlier, got)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // This file has both halves of one rule: an import doubts a key that looks like an accident, and an export escapes
-// every key that an import would doubt or change, or that a spreadsheet would run.
+// every key that an import would doubt or change, or that a spreadsheet would run or change.
 //
 // An escaped key is an apostrophe and then the key, percent-encoded where it must be, in quotes: "'=1+1", "'a%0Ab".
 // Nothing between those quotes needs quoting. Earlier exports, which escaped nothing, quoted only what needed it,
@@ -58,11 +58,15 @@ func unescape(cell string) (key string, ok bool) {
 	return key, err == nil
 }
 
+// isSpeltAsExported reports whether a cell, without its quotes, is exactly what an export writes to escape a key.
+func isSpeltAsExported(cell, key string) bool { return string(appendEncoded([]byte("'"), key)) == cell }
+
 // needsEscape reports whether an export must escape a key. Earlier releases escaped more keys than these, so in a file
 // that begins as an export does, an import takes any quoted cell of that form for an escaped key.
 func needsEscape(key string) bool {
 	likeGuard := startsFormula(key) || key[0] == '\''
-	return likeGuard || strings.TrimSpace(key) != key || doubt(key) != "" || beginsOrEndsWithTotal(key)
+	return likeGuard || strings.TrimSpace(key) != key || doubt(key) != "" || beginsOrEndsWithTotal(key) ||
+		becomesValue(key)
 }
 
 // appendKey appends a key as an export's cell.

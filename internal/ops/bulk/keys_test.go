@@ -57,3 +57,36 @@ func TestAnExportIsReadExactlyThoughItsReleaseEscapedMoreKeys(t *testing.T) {
 	wantRefusal(t, exportHeader+`"'47 Brand",1`+"\n", Format{}, 2, "apostrophe")
 	wantRefusal(t, "sku,qty\n"+`"'gen-02",1`+"\n", Format{}, 2, "apostrophe")
 }
+
+func TestAnExportSurvivesASpreadsheet(t *testing.T) {
+	const changed = "31.250|007.10|14E2|1,5|.5|12%|(5)|$5|1 1/2|3/4|12-2027|1-2-3|12:30|2027-01-02 10:00|MAR2|2Sept|true"
+	const guarded = "s17/Mint paste Total|-40C|=1+1"
+	for key := range strings.SplitSeq(changed+"|"+guarded, "|") {
+		cell := string(appendKey(nil, key))
+		if !strings.HasPrefix(cell, `"'`) {
+			t.Errorf("%s is exported as %s", key, cell)
+		}
+		for _, saved := range []string{cell, strings.Trim(cell, `"`)} {
+			for _, end := range []string{"\n", "\r\n"} {
+				wantRead(t, "key,on_hand"+end+saved+",1"+end, Format{}, key+"=1")
+				wantRead(t, "key,on_hand,held,shortfall"+end+saved+",1,0,0"+end, Format{}, key+"=1")
+			}
+		}
+	}
+	const kept = "4006381333931|17/4006381333931|17/0042|00417-B|14E|CUP.250|MARS2|market/2|13/14|001-002-003"
+	for key := range strings.SplitSeq(kept, "|") {
+		if cell := string(appendKey(nil, key)); cell != key {
+			t.Errorf("%s is exported as %s", key, cell)
+		}
+	}
+}
+
+func BenchmarkAppendKey(b *testing.B) {
+	for _, key := range []string{"store/017/p00012345", "17/4006381333931", "00417-B", "4006381333931"} {
+		b.Run(key, func(b *testing.B) {
+			for cell := []byte(nil); b.Loop(); {
+				cell = appendKey(cell[:0], key)
+			}
+		})
+	}
+}

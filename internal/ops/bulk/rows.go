@@ -280,7 +280,7 @@ func (l *layout) saysNoCount(cell string) bool {
 func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, err error) {
 	cell := cells[column]
 	if p.likeExport && strings.HasPrefix(p.text, `"'`) {
-		if key, ok := unescape(cell); ok && string(appendEncoded([]byte("'"), key)) == cell {
+		if key, ok := unescape(cell); ok && isSpeltAsExported(cell, key) {
 			return key, false, nil
 		}
 	}
@@ -294,6 +294,7 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 		return cell, padded || guarded || strings.HasPrefix(cell, byteOrderMark), nil
 	case padded && p.quotesAreExact() && p.beginsWithQuote():
 		why = "has space around it, inside its quotes: delete the space"
+	case escaped && isSpeltAsExported(cell, key): // a spreadsheet drops the quotes as it saves an export
 	case guarded && p.likeExport:
 		const mayBeGuarded = "the key %.100q may stand for %.100q: if so, write it as %s, or " + exactAdvice
 		return "", false, faultf(mayBeGuarded, cell, key, spelling(key))

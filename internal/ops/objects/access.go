@@ -1,14 +1,11 @@
 package objects
 
 import (
-	"bytes"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"os"
-	"os/exec"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -30,17 +27,15 @@ func findKeys() (*credentials.Credentials, error) {
 	keys := credentials.NewEnvAWS()
 	found, err := keys.GetWithContext(nil)
 	if found.AccessKeyID == "" && found.SecretAccessKey == "" {
+		if commandLine := profileProcess(); commandLine != "" {
+			keys = credentials.New(&processKeys{commandLine: commandLine})
+			_, err = keys.GetWithContext(nil)
+			return keys, err
+		}
 		keys = credentials.NewFileAWSCredentials("", "")
 		found, err = keys.GetWithContext(nil)
 	}
-	var notRun *exec.Error
-	var failed *exec.ExitError
-	var path *fs.PathError
 	switch {
-	case errors.As(err, &failed):
-		return nil, fmt.Errorf("the AWS profile's credential_process failed: %w: %.300q", err, bytes.TrimSpace(failed.Stderr))
-	case errors.As(err, &notRun), errors.As(err, &path) && path.Op == "fork/exec":
-		return nil, fmt.Errorf("the AWS profile's credential_process cannot be run: %w", err)
 	case err != nil:
 		return nil, fmt.Errorf("the AWS profile gives no keys (%w): %w", err, errNoKeys)
 	case found.AccessKeyID == "" || found.SecretAccessKey == "":

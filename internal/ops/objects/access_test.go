@@ -89,7 +89,64 @@ func TestTheBucketIsNamedWhereItsServerWantsIt(t *testing.T) {
 			t.Errorf("with %q the request is for %s, not %s", option, got, want)
 		}
 	}
+	t.Setenv("AWS_REGION", "")
+	t.Setenv("AWS_DEFAULT_REGION", "")
+	for _, host := range []string{"s3.eu-west-1.amazonaws.com", "s3.dualstack.eu-west-1.amazonaws.com"} {
+		must(t, open(t, "s3://backups/shop?endpoint=http://"+host).Put(t.Context(), "a", nil))
+		if got := <-asked; got != "backups."+host+"/shop/a" {
+			t.Errorf("the request for %s is for %s", host, got)
+		}
+	}
 	if _, err := Open(location+"&addressing=dns", 0); err == nil {
 		t.Error("an unknown style is accepted")
+	}
+}
+
+func TestACredentialProcessIsRunAsAmazonsToolsRunIt(t *testing.T) {
+	bucket, folder := fakes3.Start(t), filepath.Join(t.TempDir(), "shop scripts")
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SECRET_ACCESS_KEY", "AWS_SECRET_KEY"} {
+		t.Setenv(name, "")
+	}
+	t.Setenv("AWS_PROFILE", "shop")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	must(t, os.Mkdir(folder, 0o700))
+	program, runs := filepath.Join(folder, "keys"), filepath.Join(folder, "runs")
+	must(t, os.WriteFile(program, []byte(`#!/bin/sh
+echo "[$1]" >> '`+runs+`'
+echo '{"Version": 1, "AccessKeyId": "larch-test", "SecretAccessKey": "not-a-secret"'$2'}'
+`), 0o700))
+	for arguments, want := range map[string]string{
+		``: "[]\n", ` "shop backups"`: "[shop backups]\n",
+		` lasting ',"Expiration":"2999-01-01T00:00:00Z"'`: "[lasting]\n",
+		` expired ',"Expiration":"2001-01-01T00:00:00Z"'`: strings.Repeat("[expired]\n", 3),
+	} {
+		t.Setenv("AWS_CONFIG_FILE", writeFile(t, "[profile shop]\ncredential_process = \""+program+`"`+arguments+"\n"))
+		store := open(t, bucket.URL)
+		must(t, store.Put(t.Context(), "a", nil))
+		must(t, store.Put(t.Context(), "b", nil))
+		if got, _ := os.ReadFile(runs); string(got) != want {
+			t.Errorf("with %q the runs were %q, not %q", arguments, got, want)
+		}
+		must(t, os.Remove(runs))
+	}
+}
+
+func TestADeleteSucceedsWhereTheServerRefusesAMissingObject(t *testing.T) {
+	fakes3.Start(t) // for its keys
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+	}))
+	defer server.Close()
+	must(t, open(t, "s3://backups/shop?endpoint="+server.URL).Delete(t.Context(), "a"))
+}
+
+func TestAnotherMachinesFolderIsNotTakenForALocalOne(t *testing.T) {
+	for location, isLocal := range map[string]bool{
+		"ann@nas:/backups": false, "ann@nas:backups": false, "nas:/backups": false, "nas:": false,
+		"./nas:/backups": true, "shop-14:00": true, "/mnt/ann@nas:/backups": true,
+	} {
+		if _, err := Open(location, 0); (err == nil) != isLocal {
+			t.Errorf("%s: %v", location, err)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 // bucket is the medium beneath a prefix of an S3 bucket.
@@ -56,10 +57,14 @@ func openBucket(u *url.URL) (medium, error) {
 	if err := cmp.Or(noKeys, badBundle); err != nil {
 		return nil, err
 	}
+	region = cmp.Or(region, s3utils.GetRegionFromURL(*server), "us-east-1")
 	client, err := minio.New(server.Host, &minio.Options{
-		Creds: keys, Secure: secure, Region: cmp.Or(region, "us-east-1"), Transport: transport, BucketLookup: addressing,
+		Creds: keys, Secure: secure, Region: region, Transport: transport, BucketLookup: addressing,
 		MaxRetries: 1, // which is one attempt: the library would retry only what fails before a reply's body
 	})
+	if err == nil && endpoint != "" { // the library would swap one of Amazon's hosts for its dual-stack twin
+		client.SetS3EnableDualstack(strings.Contains(server.Host, "dualstack."))
+	}
 	return &bucket{client, u.Host, asPrefix(u.Path)}, err
 }
 
@@ -117,7 +122,11 @@ func (b *bucket) list(ctx context.Context, folder, after string, _ func(), visit
 }
 
 func (b *bucket) delete(ctx context.Context, name string) error {
-	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+	err := b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey { // Google says so, where Amazon succeeds
+		return nil
+	}
+	return err
 }
 
 // mayPass is false only if the server has understood a whole request, and refused it.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -36,6 +37,9 @@ func Open(location string, patience time.Duration) (Store, error) {
 	return patient{m, patience}, err
 }
 
+// remotePath matches what scp and rsync take, such as ann@nas:backups and nas:/backups.
+var remotePath = regexp.MustCompile(`^([^/]+@[^/]+:|[^/:]+:([/~]|$))`)
+
 func openMedium(location string) (medium, error) {
 	scheme, _, isURL := strings.Cut(location, "://")
 	switch {
@@ -43,6 +47,9 @@ func openMedium(location string) (medium, error) {
 		return nil, errors.New("name a folder, or s3://BUCKET/PREFIX")
 	case !isURL && strings.HasPrefix(location, "s3:"):
 		return nil, errors.New("write a bucket with two slashes, as s3://BUCKET/PREFIX")
+	case !isURL && remotePath.MatchString(location):
+		return nil, errors.New("that looks like a folder on another machine, which must be mounted first; " +
+			"for a local folder of that name, begin with ./")
 	case !isURL:
 		return newFolder(location), nil
 	}
