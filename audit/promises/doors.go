@@ -46,8 +46,9 @@ func shrink(value string) string {
 
 type redisConn struct {
 	net.Conn
-	in      *bufio.Reader
-	backlog Span // see Op.Backlog
+	in           *bufio.Reader
+	backlog      Span // see Op.Backlog
+	sentSegments bool // some pipeline has been too long for one TCP segment
 }
 
 // errTurnedAway is what a connection gets beyond a node's limit, as when many have waited through its pause.
@@ -195,6 +196,7 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 	if _, err = c.Write(out); err == nil && hello != nil {
 		_, err = c.read()
 	}
+	c.sentSegments = c.sentSegments || len(out) > segmentBytes
 	progressAt := call // a pipeline is slowed, and not refused, for as long as its commands succeed
 	for i, words := range commands {
 		var reply any
@@ -211,7 +213,7 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 			reply = "BROKEN"
 		}
 		o := &Op{Words: words, Call: call, Ret: now(), Via: "redis-" + n.name, Backlog: c.backlog}
-		o.Dated = i == len(commands)-1 && n.cluster.certs == ""
+		o.Dated = (i == len(commands)-1 || !c.sentSegments) && n.cluster.certs == ""
 		if len(commands) > 1 {
 			o.Pipe, o.Seq = pipe, i+1
 		}

@@ -15,6 +15,8 @@ const (
 	shortestStandstill = time.Second
 	// backlogBytes is the most that a frozen connection may have unread without its later writes counting as old.
 	backlogBytes = 16 << 10
+	// segmentBytes fit in one TCP segment on any link that the recorder makes.
+	segmentBytes = 1 << 10
 	// longestFreeze is how long a node may keep a frozen connection open.
 	longestFreeze = 2 * time.Minute
 )

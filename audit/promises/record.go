@@ -23,7 +23,7 @@ type Op struct {
 	Via       string
 	Pipe, Seq int  // its pipeline, and its place there from 1
 	Backlog   Span // when its Redis connection last had more than backlogBytes under way, if ever
-	Dated     bool // it ended the bytes of a Redis connection without TLS, so the node's kernel knew when it came
+	Dated     bool // it came in the last TCP segment of a Redis connection without TLS, so the node's kernel knew when
 }
 
 func (o *Op) is(verbs ...string) bool { return slices.Contains(verbs, o.Words[0]) }

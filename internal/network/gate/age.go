@@ -13,7 +13,7 @@ import (
 
 // Arrival says since when, by a listener's clock, some bytes count as having been in their socket.
 //
-// The kernel dates only a socket's last byte. Those before it that came while the node stood still count as having
+// The kernel dates only a socket's last TCP segment. Earlier ones that came while the node stood still count as having
 // come when that began: to forbid a harmless retry costs less than to invite one that counts twice.
 type Arrival struct {
 	since    time.Duration
@@ -72,28 +72,54 @@ func (g *Gate) sight(fd uintptr) {
 	now, attendedAt := g.from.now(), g.attendedAt
 	g.attendedAt = now
 	g.forgetSightings()
-	received, last := rawconn.Received(fd, g.read), len(g.sightings)-1
+	came, sighted := rawconn.InputAt(fd, g.read), g.readBefore
+	if len(g.sightings) > 0 {
+		sighted = g.sightings[len(g.sightings)-1].bytes
+	}
+	lastByte := now - max(came.SinceLastSegment, 0)
+	last := Arrival{lastByte, lastByte}
+	earlier := last
+	if now-attendedAt > standstill {
+		earlier.since = min(lastByte, attendedAt)
+	}
 	switch {
-	case last >= 0 && received <= g.sightings[last].bytes:
-	case len(g.sightings) == maxSightings:
-		g.sightings[last].bytes = received
+	case came.Bytes <= sighted:
+	case came.Segments-g.segmentsBefore == 1:
+		g.addSighting(came.Bytes, last)
+	case came.Segments-g.segments == 1 && came.Bytes > g.read:
+		if g.read > sighted { // the reader may have stood still before it could ask for the arrival of those
+			g.addSighting(g.read, Arrival{earlier.since, earlier.since})
+		}
+		g.addSighting(came.Bytes, last)
 	default:
-		lastByte := now - max(rawconn.SinceLastData(fd), 0)
-		seen := sighting{received, Arrival{lastByte, lastByte}}
-		if now-attendedAt > standstill {
-			seen.since = min(lastByte, attendedAt)
-		}
-		if g.blocked == nil && received > g.readBefore+fewBytes && g.gate.Frozen(now) {
-			g.blocked = &Arrival{seen.since, seen.since}
-		}
-		g.sightings = append(g.sightings, seen)
+		g.addSighting(came.Bytes, earlier)
+	}
+	if g.blocked == nil && came.Bytes > max(sighted, g.readBefore+fewBytes) && g.gate.Frozen(now) {
+		g.blocked = &Arrival{earlier.since, earlier.since}
 	}
 }
 
-// Verdict returns the status with which to answer a write. If that would invite a retry, and the write may have
-// been here for the id window as it is now, it is Stale instead. Of a younger write, only its sender knows the age.
+func (g *Gate) addSighting(bytes uint64, arrival Arrival) {
+	if len(g.sightings) == maxSightings {
+		g.sightings[maxSightings-1].bytes = bytes
+	} else {
+		g.sightings = append(g.sightings, sighting{bytes, arrival})
+	}
+}
+
+// recountSegments makes the count of segments exact, if all that have come have been read. Reads alone undercount them.
+func (g *Gate) recountSegments(fd uintptr) {
+	if came := rawconn.InputAt(fd, g.read); came.Bytes == g.read {
+		g.segments, g.recount = came.Segments, false
+	}
+}
+
+// Verdict returns the status with which to answer a write. If the write was not applied, and may have been here for
+// the id window as it is now, that is Stale, lest it be retried. Of a younger write, only its sender knows the age.
+//
+// Unknown stays Unknown however old the write is. Stale is final, and a copy that is in doubt may yet apply.
 func (g *Gate) Verdict(status command.Status, arrival Arrival) command.Status {
-	if invitesRetry := status.Retryable() || status == command.Unknown; g == nil || !invitesRetry {
+	if g == nil || !status.Retryable() {
 		return status
 	}
 	if window := g.from.reading().Window; window > 0 && g.from.now()-arrival.since >= window {

@@ -25,13 +25,16 @@ func TestAWriteThatWaitedForAShortenedWindowInvitesNoRetry(t *testing.T) {
 	p.expectStamp(server, 1, stamp)
 	arrival := Of(server).Arrival()
 	p.pass(2 * time.Hour)
-	for _, status := range []command.Status{command.Unknown, command.Unavailable, command.Overloaded} {
+	for _, status := range []command.Status{command.Unavailable, command.Overloaded} {
 		for window, want := range map[time.Duration]command.Status{24 * time.Hour: status, time.Hour: command.Stale} {
 			if p.setWindow(window); Of(server).Verdict(status, arrival) != want {
 				t.Errorf("with a window of %v, %v does not become %v", window, status, want)
 			}
 			if Of(server).Verdict(command.Done, arrival) != command.Done {
 				t.Error("an answer was withheld")
+			}
+			if Of(server).Verdict(command.Unknown, arrival) != command.Unknown {
+				t.Error("a write that may yet apply got a final answer")
 			}
 		}
 	}
@@ -133,18 +136,50 @@ func TestAWriteThatWaitedOutAPauseIsStaleWhateverCameAfterIt(t *testing.T) {
 	}
 }
 
+func TestWritesThatCameTogetherAsAPauseEndedInviteARetry(t *testing.T) {
+	for _, pulsesBefore := range []bool{false, true} {
+		for _, pulseWakesFirst := range []bool{false, true} {
+			p := newPort(t)
+			p.tick(1)
+			client, server := p.dial(), p.accept()
+			buffer := make([]byte, 16)
+			p.send(client, server, 1)
+			_, err := server.Read(buffer)
+			if must(t, err); pulsesBefore {
+				p.pulse()
+			}
+			p.pass(25 * time.Hour)
+			if p.send(client, server, 2); pulseWakesFirst {
+				p.pulse()
+				if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival()); got != command.Stale {
+					t.Errorf("the verdict on what was read before the pause is %v", got)
+				}
+			}
+			_, err = server.Read(buffer)
+			must(t, err)
+			if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival()); got != command.Unavailable {
+				t.Errorf("the verdict is %v (pulses: %v before, %v first)", got, pulsesBefore, pulseWakesFirst)
+			}
+		}
+	}
+}
+
 func TestAWriteThatWaitedOutAPauseIsStaleThoughItIsReadWithAFreshOne(t *testing.T) {
 	p := newPort(t)
 	p.tick(1)
 	client, server := p.dial(), p.accept()
-	p.send(client, server, 1)
+	sendAnother := func(unread int) {
+		_, err := client.Write([]byte{0})
+		for must(t, err); rawconn.Unread(server) < unread; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	sendAnother(1)
+	sendAnother(2) // the kernel would date a lone segment, by a clock that this test does not move
 	p.pass(25 * time.Hour)
 	p.pulse()
-	_, err := client.Write([]byte{0})
-	for must(t, err); rawconn.Unread(server) < 2; {
-		time.Sleep(time.Millisecond)
-	}
-	_, err = io.ReadFull(server, make([]byte, 2))
+	sendAnother(3)
+	_, err := io.ReadFull(server, make([]byte, 3))
 	must(t, err)
 	g := Of(server)
 	old, fresh := g.Verdict(command.Unavailable, g.Arrival()), g.Verdict(command.Unavailable, g.Arrival().OfLastByte())

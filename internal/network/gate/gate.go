@@ -44,6 +44,11 @@ type Gate struct {
 	backlogFrom  time.Duration // since when each inspection has found more than fewBytes unread, or zero
 	frozenPulses int
 	emptyPulses  int // in a row, since it wrote
+
+	// At least so many TCP segments have been read to their end, by now and before the latest read.
+	// A count that is too low only makes bytes look older.
+	segments, segmentsBefore uint32
+	recount                  bool // there has been a read since segments was last exact
 }
 
 // Of returns the Gate of a Listener's connection, which may be under a wrapper that has NetConn. Any other has none.
@@ -69,8 +74,8 @@ func (g *Gate) Watch(socket syscall.RawConn) {
 	g.from.sockets.Store(socket, g)
 }
 
-// NoteRead follows a read of the socket.
-func (g *Gate) NoteRead(bytes int) {
+// NoteRead follows a read of the socket. emptied says that the read took all that the socket had.
+func (g *Gate) NoteRead(bytes int, emptied bool) {
 	if g == nil || bytes <= 0 {
 		return
 	}
@@ -78,6 +83,10 @@ func (g *Gate) NoteRead(bytes int) {
 	defer g.mu.Unlock()
 	g.gate.NoteRead(bytes)
 	g.readBefore, g.read = g.read, g.read+uint64(bytes)
+	g.segmentsBefore, g.recount = g.segments, true
+	if emptied {
+		g.segments++
+	}
 }
 
 // Stamp returns the stamp for the commands that were last read. It is zero only for a nil Gate.
@@ -129,11 +138,14 @@ func (g *Gate) pulse(socket syscall.RawConn, heard ticks.Reading, now time.Durat
 		if now-g.attendedAt > standstill || g.frozen.Load() {
 			g.sight(fd)
 		}
+		if g.recount {
+			g.recountSegments(fd)
+		}
 		g.attendedAt = max(g.attendedAt, now)
 		tooLong := false
 		g.gate.Pulse(heard, now, func(read uint64) uint64 {
 			g.sight(fd)
-			received := rawconn.Received(fd, read)
+			received := rawconn.InputAt(fd, read).Bytes
 			tooLong = g.backlogOutlasts(received-read, heard, now)
 			return received
 		})

@@ -162,6 +162,6 @@ func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallC
 // Read implements net.Conn.
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	c.gate.NoteRead(n)
+	c.gate.NoteRead(n, n < min(len(b), rawconn.MaxCallBytes))
 	return n, err
 }

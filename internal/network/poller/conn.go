@@ -121,7 +121,7 @@ func (c *Conn) receive(b []byte) (int, error) {
 	now := time.Now()
 	c.age.before(now, c.opened.Add(time.Duration(c.noticed.Load())), func() int { return rawconn.Unread(c) })
 	n, err := c.move(c.read, b)
-	c.Gate.NoteRead(n)
+	c.Gate.NoteRead(n, n < len(b))
 	c.age.after(now, n, n < len(b))
 	if n == len(b) || err == nil && c.ending.Load() {
 		c.readable.Store(true)

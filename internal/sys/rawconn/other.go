@@ -5,7 +5,6 @@ package rawconn
 import (
 	"net"
 	"syscall"
-	"time"
 )
 
 const askUnread = 0x4004667f // FIONREAD on macOS and the BSDs
@@ -14,10 +13,7 @@ func moved(int) uint64 { return 0 }
 
 func unsent(int) int { return 0 }
 
-func received(int) uint64 { return 0 }
-
-// SinceLastData is not known here.
-func SinceLastData(uintptr) time.Duration { return 0 }
+func input(int) Input { return Input{} }
 
 // LimitUnsent does nothing.
 func LimitUnsent(net.Conn, int) {}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,12 +35,22 @@ func Unread(c net.Conn) (bytes int) {
 	return bytes
 }
 
-// Received counts the bytes that have reached a socket, of which so many have been read.
-func Received(fd uintptr, read uint64) uint64 {
-	if bytes := received(int(fd)); bytes > 0 {
-		return bytes
+// Input is what has reached a socket, as of one moment.
+type Input struct {
+	Bytes uint64
+	// Segments counts the TCP segments with data, duplicates included. It wraps, and is zero if the kernel does not say.
+	Segments uint32
+	// SinceLastSegment is a time for which every byte has been there, at the least.
+	SinceLastSegment time.Duration
+}
+
+// InputAt returns what has reached a socket, of which so many bytes have been read.
+func InputAt(fd uintptr, read uint64) Input {
+	came := input(int(fd))
+	if came.Bytes == 0 {
+		came.Bytes = read + uint64(UnreadAt(fd))
 	}
-	return read + uint64(UnreadAt(fd))
+	return came
 }
 
 // UnreadAt counts the bytes that wait in a socket.

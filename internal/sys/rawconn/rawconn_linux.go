@@ -30,12 +30,10 @@ func unsent(fd int) int {
 	return bytes
 }
 
-func received(fd int) uint64 { return tcpInfo(fd).Bytes_received }
-
-// SinceLastData returns a time for which every byte that a socket has received has been there, at the least.
-func SinceLastData(fd uintptr) time.Duration {
+func input(fd int) Input {
 	const kernelGrain = 10 * time.Millisecond
-	return time.Duration(tcpInfo(int(fd)).Last_data_recv)*time.Millisecond - kernelGrain
+	info := tcpInfo(fd)
+	return Input{info.Bytes_received, info.Data_segs_in, time.Duration(info.Last_data_recv)*time.Millisecond - kernelGrain}
 }
 
 // LimitUnsent has a write to c wait while the kernel holds that many bytes which it has yet to send.
