@@ -44,6 +44,7 @@ var (
 	closed       = outcome{status: command.Unavailable, reason: "shutting down"}
 	heldUp       = outcome{status: command.Unavailable, reason: "the command may have been held up for too long"}
 	unanswered   = outcome{status: command.Unavailable, reason: "no answer came in time"}
+	removed      = outcome{status: command.Unavailable, reason: "this node was removed from the cluster; use another"}
 )
 
 // Flight is the memory that a Router needs for one call, from its start to its end. The zero Flight is ready for use.
@@ -112,7 +113,7 @@ type progress struct {
 	tries   int
 	retries int // after refusals
 	inDoubt bool
-	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
+	resumed bool // its time has run out once before, and its caller waits to hear that no copy can apply
 	// patience is the least that a copy is waited for. It grows with each that is overdue, so that slow work is not repeated ever faster.
 	patience time.Duration
 
@@ -456,14 +457,34 @@ func (r *Router) secondOpinion(w *work, f *Flight, to *target) (next keyspace.No
 // The call itself may be new, since a process that has been away stamps with an old tick. Its caller is then free to
 // retry, unless we have ourselves held the call for the id window. One that has resumed it only waits for this news.
 func (r *Router) judgeStale(w *work, f *Flight, a *attempt) {
-	heldForWindow := !f.call.Forward && r.now(w)-f.started >= r.cfg.Ticks.Reading().Window
-	if heldForWindow || f.resumed {
+	if r.heldForWindow(w, f) || f.resumed {
 		r.complete(w, f, outcome{status: command.Stale})
 		return
 	}
 	f.refusal = heldUp
 	f.refusal.reason = cmp.Or(a.Reason, heldUp.reason)
 	r.giveUp(w, f)
+}
+
+// heldForWindow reports whether this Router has itself held a call for the id window.
+func (r *Router) heldForWindow(w *work, f *Flight) bool {
+	return !f.call.Forward && r.now(w)-f.started >= r.cfg.Ticks.Reading().Window
+}
+
+// outOfTime reports whether f's deadline has passed.
+//
+// A write that was in doubt while this process stood still for the id window first gets its timeout once more. Its
+// caller can no longer find out by repeating it, and only its range can give the answer, or say that no copy will apply.
+func (r *Router) outOfTime(w *work, f *Flight) bool {
+	now := r.now(w)
+	if now < f.deadline {
+		return false
+	}
+	overslept, mayApply := now-f.deadline > answerLimit/2, f.inDoubt || f.out && f.call.Writes()
+	if overslept && mayApply && !f.resumed && r.heldForWindow(w, f) {
+		f.resumed, f.deadline = true, now+f.timeout
+	}
+	return now >= f.deadline
 }
 
 // redirect learns what it can from a node that did not serve a copy, and
@@ -503,7 +524,10 @@ func (r *Router) needsForwarding(w *work, a *attempt, to *target) bool {
 
 func (r *Router) retry(w *work, f *Flight, to *target) {
 	switch {
-	case r.now(w) >= f.deadline, f.withdrawn():
+	case r.outOfTime(w, f), f.withdrawn():
+		r.giveUp(w, f)
+	case r.cfg.Removed != nil && r.cfg.Removed() && !f.call.System():
+		f.refusal = removed
 		r.giveUp(w, f)
 	case f.tries < quickTries, f.hint != 0 && f.tries%2 == 1:
 		// After a pause, one redirect is followed at once.

@@ -211,7 +211,7 @@ func (r *Router) tick(at time.Duration) {
 		r.warmUpBefore(i)
 		r.review(w, f)
 		switch {
-		case now >= f.deadline, !f.out && f.withdrawn():
+		case r.outOfTime(w, f), !f.out && f.withdrawn():
 			r.giveUp(w, f)
 		case f.out:
 			r.watch(w, f, stoodStill)

@@ -64,6 +64,8 @@ type Config struct {
 	Ticks   *ticks.Heard // stamps the writes that have no stamp
 	Links   Links
 	Self    keyspace.NodeID // zero in a client
+	// Removed reports whether Self has left the cluster, whose nodes then refuse what it forwards. It may be nil.
+	Removed func() bool
 
 	Timeout time.Duration // how long Submit keeps trying
 	// Beyond this many unfinished calls, or bytes in them, new ones end Overloaded.

@@ -397,6 +397,24 @@ func TestStaleIsForAWriteThatWasHeldForTheWindowOrHasBeenResumed(t *testing.T) {
 	}
 }
 
+func TestAWriteThatWasInDoubtThroughAPauseOfTheWindowGetsItsRangesWord(t *testing.T) {
+	for word, want := range map[command.Status]command.Status{
+		command.Done: command.Done, command.Stale: command.Stale, command.Unavailable: command.Unknown,
+	} {
+		w := newWorld(router.Config{}, func(keyspace.NodeID, *command.Call) {})
+		o := w.submit("a", command.Incr)
+		w.now += 2 * w.ticks.Reading().Window
+		w.serve = script(word)
+		w.pass(2 * router.DefaultTimeout)
+		o.want(t, want)
+	}
+}
+
+func TestARemovedNodeDoesNotRetry(t *testing.T) {
+	w := newWorld(router.Config{Self: 4, Removed: func() bool { return true }}, script(command.Unavailable))
+	w.submit("a", command.Incr).want(t, command.Unavailable)
+}
+
 func TestAWokenClientStampsWithAFreshTickAsFarAsItsSleepAndTheWindowAllow(t *testing.T) {
 	const nap, window = 20 * time.Minute, time.Hour
 	for name, c := range map[string]struct{ slept, counted, want time.Duration }{

@@ -55,7 +55,9 @@ func assemble(c *Core) (*Member, error) {
 		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Router: local{m}.route,
 		Removed: m.Removed, Vouch: m.vouch,
 	})
-	m.Router = router.New(router.Config{Runtime: rt, Ticks: m.Ticks, Links: m.Links, Self: m.Node})
+	m.Router = router.New(router.Config{
+		Runtime: rt, Ticks: m.Ticks, Links: m.Links, Self: m.Node, Removed: func() bool { return m.Removed(m.Node) },
+	})
 	m.Ticker = ticker.New(ticker.Config{
 		Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.leadsDirectory,
 		Format: func() formats.Version { return m.Directory.Formats().Active },
