@@ -137,6 +137,15 @@ func (r Reading) Tolerance() time.Duration { return tolerancePeriods * r.Period(
 // r.Now is at most e. If it was before, then r.Now + d is at most e + window. Either way the bound is within reach.
 func (r Reading) LatestStampAfter(d time.Duration) Tick { return r.Now.Add(min(d, r.Window)) }
 
+// Covers reports whether a write with this stamp is sure to find the record of any copy that has settled since its
+// sender first sent it. sent is the sender's estimate of the tick at that time, which may be a period ahead.
+//
+// r says nothing of the window before Since. Under any window, however, a record outlasts the least retention.
+func (r Reading) Covers(sent, stamp Tick) bool {
+	const leastRetention = MinWindow + (slackPeriods+horizonPeriods-1)*shortestPeriod
+	return stamp < sent.Add(r.Window) && r.Since < sent.Add(leastRetention)
+}
+
 // reach is how far the stamp of a timely repeat can be beyond a tick before which its command settled.
 func (r Reading) reach() time.Duration {
 	return r.Window + r.Window/driftParts + slackPeriods*r.Period()

@@ -76,7 +76,8 @@ var (
 )
 
 // ErrUnsure is no verdict on a token: the caller should try again, here or at another node.
-var ErrUnsure = errors.New("this node cannot judge the token until it has heard from the cluster's directory")
+var ErrUnsure = errors.New("this node cannot judge the token until it has heard from the cluster's directory, " +
+	"which it never does once it is removed")
 
 // StatusOf returns the answer to a caller that could not log in, or has lost its standing.
 func StatusOf(err error) command.Status {

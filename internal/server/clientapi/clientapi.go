@@ -72,6 +72,7 @@ type Config struct {
 	Callers     *callers.Board
 	Guard       rpc.Guard
 	Interceptor grpc.UnaryServerInterceptor
+	VetStream   func(ctx context.Context, method string) error
 	// Permit judges each request of a caller whom the Guard has let in. If it is nil, they may do anything.
 	Permit func(*auth.Session, *command.Request) (status command.Status, reason string)
 }
@@ -79,7 +80,7 @@ type Config struct {
 // NewServer returns a gRPC server with the Larch service, and reflection for all the services that it comes to have.
 func NewServer(cfg Config) *rpc.Server {
 	s, server := &service{cfg: cfg, cuts: make(chan struct{}, maxCuts)}, rpc.NewServer(rpc.Config{
-		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor, Callers: cfg.Callers,
+		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor, VetStream: cfg.VetStream, Callers: cfg.Callers,
 		Budget: cfg.Budget, NoMemory: errNoMemory, Overloaded: errOverloaded, Rank: rankOf,
 		MaxRequestBytes: call.MaxBytes + 1<<10, TooLarge: errTooLarge, Unmarshal: unmarshal,
 		OperatorPrefix: "/" + strings.TrimSuffix(adminpb.Admin_ServiceDesc.ServiceName, "Admin"),
@@ -188,6 +189,11 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	}
 	// The Go client finds a range that it lacks by redirects, and must be able to dial while a split is unpublished.
 	needsEveryRange := in.GetStreamFormat() == ""
+	since, version := in.GetSince(), a.Directory.Version()
+	if needsEveryRange && since > version && keyspace.GenerationOf(since) == keyspace.GenerationOf(version) {
+		// An empty page would pass for the last of a series that another node has begun.
+		return nil, failure(command.Unavailable, "this node has yet to hear of that version; ask another, or since zero")
+	}
 	page := a.Directory.ChangesAndEarly(in.GetSince(), rpc.SmallBytes, needsEveryRange)
 	if page.More || page.LacksEarly {
 		claim := a.call.ReserveReply(ctx, topologyClaimBytes)

@@ -258,6 +258,14 @@ func TestASplitThatIsHalfPublishedLeavesNoGap(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsBehindDoesNotEndASeriesOfTopologysPages(t *testing.T) {
+	node := newNode(t, nil)
+	_, err := serve(t, node, nil).Topology(t.Context(), &larchpb.TopologyRequest{Since: node.Directory.Version() + 1})
+	if status.Code(err) != codes.Aborted {
+		t.Errorf("the page ends with %v", err)
+	}
+}
+
 func TestTopologyComesInPages(t *testing.T) {
 	const ranges = 2000
 	node := newNode(t, nil)

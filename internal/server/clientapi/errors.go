@@ -22,10 +22,10 @@ var (
 // failure reports a request that got no results. A refusal uses a code that
 // gRPC never makes up by itself, so it cannot be taken for a broken connection.
 func failure(s command.Status, reason string) error {
-	reason = cmp.Or(reason, s.String())
+	reason = shorten(cmp.Or(reason, s.String()))
 	switch s {
 	case command.Unknown:
-		return Report(codes.Unknown, "UNKNOWN", "it may have been applied; retry with the same id ("+reason+")")
+		return Report(codes.Unknown, "UNKNOWN", "it may have been applied; retry with the same id, within the id window ("+reason+")")
 	case command.Stale:
 		return Report(codes.OutOfRange, "STALE", "it was held up for longer than the id window; do not retry")
 	case command.Invalid:
@@ -70,6 +70,16 @@ func abridge(advice string) string {
 		advice = availableCount.ReplaceAllString(advice, "")
 	}
 	return advice
+}
+
+// shorten cuts the middle out of a reason that could outgrow the trailers, since that is where it quotes its caller.
+// A byte of it may take three there, and then its share of the base64.
+func shorten(reason string) string {
+	const keptBytes = 800 // at each end
+	if len(reason) <= 2*keptBytes {
+		return reason
+	}
+	return strings.ToValidUTF8(reason[:keptBytes]+"..."+reason[len(reason)-keptBytes:], "")
 }
 
 var availableCount = regexp.MustCompile(` has \d+`)

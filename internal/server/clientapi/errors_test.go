@@ -1,6 +1,7 @@
 package clientapi_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -35,5 +36,17 @@ func TestARefusalNamesEveryShortLineWithinTheUsualSizeOfTrailers(t *testing.T) {
 		if s := status.Convert(err); s.Code() != codes.FailedPrecondition || strings.Count(s.Message(), ",") != command.MaxCartLines-1 {
 			t.Error(err)
 		}
+	}
+}
+
+func TestAnErrorThatQuotesALongKeyKeepsItsCodeWithinTheUsualSizeOfTrailers(t *testing.T) {
+	address := listen(t, newNode(t, func(c *command.Call) { answer(c, command.Result{}) }), nil)
+	api := larchpb.NewLarchClient(dial(t, address, grpc.WithMaxHeaderListSize(8<<10)))
+	key := bytes.Repeat([]byte{0xfe}, command.MaxKeyBytes)
+	_, err := api.CartSource(t.Context(), &larchpb.CartSourceRequest{
+		Cart: []byte("cart"), Version: 1, TtlMs: 1000, Lines: []*larchpb.SourceLine{{Quantity: 1, Keys: [][]byte{key, key}}},
+	})
+	if s := status.Convert(err); s.Code() != codes.InvalidArgument || !strings.Contains(s.Message(), `\xfe`) {
+		t.Error(err)
 	}
 }

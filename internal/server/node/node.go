@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -241,7 +242,7 @@ func (n *node) becomeMember(m *core.Member) {
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
 	n.redis.Open(resp.Node{
 		Router: m.Router, Glance: m.Router.Glance, Cluster: m.Cluster,
-		IDWindow: func() time.Duration { return m.Ticks.Reading().Window },
+		Ticks: m.Ticks.Reading, Addresses: func() []string { return n.redisAddresses(m) },
 	})
 	n.watchProblems(m)
 	n.forecastIDs(m)
@@ -296,6 +297,19 @@ func (n *node) advertised(l net.Listener) string {
 	}
 	host, _, _ := net.SplitHostPort(n.cfg.Advertise)
 	return net.JoinHostPort(host, fmt.Sprint(addr.Port))
+}
+
+// redisAddresses returns where the Redis ports of the cluster's nodes are, if each is as far from its node's main port
+// as this node's is. Nodes do not tell each other. A wrong one only makes a client ask for the cluster's id.
+func (n *node) redisAddresses(m *core.Member) (addrs []string) {
+	offset := n.listeners.resp.Addr().(*net.TCPAddr).Port - n.listeners.main.Addr().(*net.TCPAddr).Port
+	for _, other := range m.Directory.Fleet().Nodes {
+		host, port, _ := net.SplitHostPort(other.Addr)
+		if number, err := strconv.Atoi(port); err == nil {
+			addrs = append(addrs, net.JoinHostPort(host, strconv.Itoa(number+offset)))
+		}
+	}
+	return addrs
 }
 
 // unready says why the node should be sent no commands, and no other node be restarted yet, if that is so.

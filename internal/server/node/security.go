@@ -110,6 +110,7 @@ func (n *node) newGRPCServer() *rpc.Server {
 	cfg := clientapi.Config{Node: n.api.Load, Budget: n.budget, Callers: &n.metrics.callers}
 	if n.gate != nil {
 		cfg.TLS, cfg.Guard, cfg.Interceptor, cfg.Permit = n.apiTLS, n.admitCall, n.judgeAgain, permit
+		cfg.VetStream = n.vouchForStream
 	}
 	return clientapi.NewServer(cfg)
 }
@@ -172,6 +173,14 @@ func (s *security) judgeAgain(ctx context.Context, request any, call *grpc.Unary
 		return nil, s.refuseCaller(call.FullMethod, err)
 	}
 	return handler(ctx, request)
+}
+
+// vouchForStream precedes the handler of a gRPC stream, such as reflection's.
+func (s *security) vouchForStream(ctx context.Context, method string) error {
+	if err := auth.SessionOf(ctx).AwaitVouch(ctx); err != nil {
+		return s.refuseCaller(method, err)
+	}
+	return nil
 }
 
 // refuseCaller is like tokens.report for ListTokens, whose refusal confirms a revocation to a caller that has revoked its own token.

@@ -35,15 +35,16 @@ type conn struct {
 	listed   *callers.Client
 	lastVerb string // of the latest command that the port knows
 
-	next      *task      // has been parsed, and waits for the pipeline to admit it
-	vouching  chan error // not nil while next waits for a second node's verdict on the connection's token
-	lingering bool       // it has quit, and has been sent all its replies
-	pipeline  pipeline
-	reader    reader
-	loader    loader
-	resendAt  time.Time // when the pipeline's calls that are to go again will, if it has any
-	alarm     *time.Timer
-	alarmAt   time.Time
+	next          *task      // has been parsed, and waits for the pipeline to admit it
+	vouching      chan error // not nil while next waits for a second node's verdict on the connection's token
+	vouchingLogin bool       // and next is a login
+	lingering     bool       // it has quit, and has been sent all its replies
+	pipeline      pipeline
+	reader        reader
+	loader        loader
+	resendAt      time.Time // when the pipeline's calls that are to go again will, if it has any
+	alarm         *time.Timer
+	alarmAt       time.Time
 
 	acceptedAt    time.Time
 	drainingSince time.Time   // zero unless the connection is draining
@@ -201,7 +202,7 @@ func (c *conn) collect() {
 func (c *conn) answer() {
 	c.pipeline.resumeDeletes()
 	for c.pipeline.answerable() {
-		c.pipeline.head.forbidLateRetry(c.Socket.Gate)
+		c.forbidLateRetry(c.pipeline.head)
 		c.noteIfSlow(c.pipeline.head)
 		c.out = c.pipeline.answer(c.out, &c.outMemory)
 	}

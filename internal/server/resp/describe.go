@@ -23,16 +23,18 @@ func (c *conn) info(wanted []string) ([]byte, error) {
 		name  string
 		value any
 	}
-	s, node := c.server, c.server.node.Load()
-	sections := []struct {
+	type section struct {
 		name   string
 		fields []field
-	}{
+	}
+	s, node := c.server, c.server.node.Load()
+	heard := node.Ticks()
+	sections := []section{
 		{"Server", []field{
 			{"redis_version", redisVersion}, {"redis_mode", "standalone"}, {"larch_version", s.cfg.Version},
 			{"uptime_in_seconds", int64(time.Since(s.started).Seconds())},
 			{"larch_cluster_id", fmt.Sprintf("%x", node.Cluster)},
-			{"larch_id_window_ms", node.IDWindow().Milliseconds()},
+			{"larch_id_window_ms", heard.Window.Milliseconds()}, {"larch_tick", uint64(heard.Now)},
 		}},
 		{"Clients", []field{
 			{"connected_clients", s.Connections()}, {"maxclients", s.cfg.MaxConnections}, {"blocked_clients", 0},
@@ -45,6 +47,9 @@ func (c *conn) info(wanted []string) ([]byte, error) {
 		}},
 		{"Replication", []field{{"role", "master"}}},
 		{"Cluster", []field{{"cluster_enabled", 0}}},
+	}
+	if containsFold(wanted, "nodes") { // only on request, since the list can be long
+		sections = append(sections, section{"Nodes", []field{{"larch_nodes", strings.Join(node.Addresses(), ",")}}})
 	}
 	var shown []string
 	for _, section := range sections {

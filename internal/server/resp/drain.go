@@ -9,6 +9,12 @@ import (
 // The Redis protocol cannot ask a client to go elsewhere. A server can only close the connection, whereupon a library
 // sends again whatever it has no answer to. So a connection that is draining is served as usual, and is closed at a
 // moment when its client is owed nothing. A command that crosses the close is never run.
+//
+// A sender that has paused in the middle of a pipeline is owed nothing either, and its library would send the whole
+// pipeline again. That matters only for writes without an id, so only their connections must first fall silent.
+
+// pipelinePause is the longest silence that a draining port takes for a pause within a pipeline.
+const pipelinePause = time.Second
 
 // firstCommandWait is for how long a draining port waits for a client that has connected, and has yet to send anything.
 const firstCommandWait = 250 * time.Millisecond
@@ -49,6 +55,9 @@ func (c *conn) quitIfIdle(awaitsInput bool) {
 		quitAt = p.now
 		if neverSent := c.arrival.at.IsZero(); neverSent {
 			quitAt = c.acceptedAt.Add(firstCommandWait)
+		} else if c.sentPlainWrite {
+			// A client that never falls silent is still to be closed while it is owed nothing, so this wait ends first.
+			quitAt = earlier(c.arrival.at.Add(pipelinePause), c.drainingSince.Add(c.server.readWhileDraining()*2/3))
 		}
 	}
 	if p.now.Before(quitAt) {

@@ -60,6 +60,28 @@ func TestAStoppingPortWaitsForThePipelineThatIsStillComing(t *testing.T) {
 	})
 }
 
+func TestAStoppingPortWaitsOutAPauseBetweenPlainWrites(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		s := serve(t, new(fake), Config{})
+		c, checkout := s.dial(t), s.dial(t)
+		c.send("INCR n")
+		c.expect("1")
+		checkout.send("CART.RELEASE cart")
+		checkout.expect("OK")
+		go s.Drain()
+		began := time.Now()
+		if checkout.expect("closed"); time.Since(began) >= pipelinePause/2 {
+			t.Errorf("a connection without plain writes was kept for %v", time.Since(began))
+		}
+		for range 3 {
+			time.Sleep(pipelinePause / 2)
+			c.send("INCR n")
+		}
+		c.expect("2", "3", "4", "closed")
+	})
+}
+
 func TestAStoppingPortClosesIdleConnectionsWithoutWaitingForBusyOnes(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/routing/router"
@@ -16,26 +15,6 @@ const (
 		"or start the node with --plain-counters"
 	noTransactions = "Larch has no transactions, and runs nothing from MULTI until EXEC or DISCARD; send these commands in a plain pipeline"
 )
-
-// untried words the refusal of a command that was not tried. It invites a retry, unless the command is a write that
-// has been here for so long that an earlier copy of it may have been forgotten.
-func (c *conn) untried(t *task, reason string) string {
-	if t.writes() && c.Socket.Gate.Verdict(command.Unavailable, t.cameBy) == command.Stale {
-		return stale
-	}
-	return tryAgain + reason
-}
-
-// forbidLateRetry lets the gate judge the age of each write that has failed.
-func (t *task) forbidLateRetry(g *gate.Gate) {
-	for i := range t.parts {
-		if p := &t.parts[i]; p.status != command.Done && p.command.Op.Writes() {
-			if p.status = g.Verdict(p.status, t.cameBy); p.status == command.Stale && t.problem != "" {
-				t.problem = stale
-			}
-		}
-	}
-}
 
 func (c *conn) newTask() *task {
 	t := taskPool.Get().(*task)
@@ -84,14 +63,20 @@ func (c *conn) execute(t *task, v *verb, name string, args []string) *task {
 			t.refuse("ERR syntax error; " + v.help(name))
 		} else if err != nil {
 			t.refuse(err.Error())
+		} else if v.vouched && c.login.Credential().Given() {
+			c.awaitVouch()
 		}
 	default:
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
 		} else if t.writes() && !c.Socket.Gate.AdmitWrite() {
 			t.refuse(c.untried(t, gate.FrozenReason))
+		} else if t.writes() && c.wasSentTooLongAgo(t) {
+			t.refuse(c.untried(t, sentTooLongAgo))
 		} else if p := &t.parts[0]; p.command.Op.Lists() {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
+		} else if p.command.Op.Plain() && t.writes() {
+			c.sentPlainWrite = true
 		}
 	}
 	return t

@@ -195,7 +195,10 @@ func serveImpatiently(t testing.TB, submitter command.Submitter, cfg Config, pat
 }
 
 func (s testServer) open(submitter command.Submitter) {
-	s.Open(Node{Router: oneRange{submitter}, Cluster: 0xc1a5, IDWindow: func() time.Duration { return time.Hour }})
+	s.Open(Node{
+		Router: oneRange{submitter}, Cluster: 0xc1a5, Ticks: s.heard.Reading,
+		Addresses: func() []string { return []string{s.address} },
+	})
 }
 
 func serveUnopened(t testing.TB, cfg Config) testServer {

@@ -17,7 +17,7 @@ func serveGlances(t *testing.T) (*fake, testServer, <-chan router.Reads) {
 	f, glances := &fake{stock: command.Result{N: 1}}, make(chan router.Reads, 8)
 	s := serveUnopened(t, Config{})
 	s.Open(Node{
-		Router: oneRange{f}, IDWindow: func() time.Duration { return time.Hour },
+		Router: oneRange{f}, Ticks: s.heard.Reading,
 		Glance: func(reads router.Reads, _ command.Credential) { glances <- reads },
 	})
 	return f, s, glances

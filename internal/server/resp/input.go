@@ -20,8 +20,9 @@ type input struct {
 	bytes   int      // that it has from the account
 	claimed bool     // it has the connQuota's request claim instead
 
-	arrival      arrival // of its last bytes
-	refusedCarts refusedCarts
+	arrival arrival // of its last bytes
+	// sentPlainWrite says that a write without an id has come since the last silence of a pipelinePause.
+	sentPlainWrite bool
 }
 
 // arrival says when some input reached this machine, by each of the clocks that a command is judged by.
@@ -97,13 +98,12 @@ func (c *conn) fill() error {
 	}
 	n, err := c.Stream.Read(c.parser.space())
 	if n == 0 {
-		if !c.parser.midCommand() {
-			c.refusedCarts = nil
-		}
 		return err
 	}
 	c.parser.filled(n)
+	before := c.arrival.at
 	c.arrival = c.arrivalOfLastRead()
+	c.sentPlainWrite = c.sentPlainWrite && c.arrival.at.Sub(before) < pipelinePause
 	return nil
 }
 

@@ -88,3 +88,26 @@ func TestACommitThatWasSentBehindItsRefusedReserveIsRefusedToo(t *testing.T) {
 	c.send(numbered("CART.COMMIT c%d 1", carts)[refused])
 	c.expect("OK")
 }
+
+func TestACommitThatComesAfterItsReserveWasRefusedIsRefusedOnce(t *testing.T) {
+	t.Parallel()
+	for _, refusal := range []command.Status{command.Unavailable, command.Overloaded, command.DiskFull} {
+		f := new(fake)
+		f.divert = func(c *command.Call) bool {
+			refused := c.Commands[0].Op == command.CartReserve && c.Commands[0].M == 1000
+			if refused {
+				c.Finish(refusal)
+			}
+			return refused
+		}
+		c := serve(t, f, Config{}).dial(t)
+		for _, line := range []string{
+			"CART.RESERVE a 1 1000 k 1 => -TRYAGAIN", "CART.COMMIT a 1 => -TRYAGAIN", "CART.COMMIT a 1 => OK",
+			"CART.RESERVE b 1 1000 k 1 => -TRYAGAIN", "CART.RESERVE b 1 2000 k 1 => OK", "CART.COMMIT b 1 => OK",
+			"CART.RESERVE c 2 1000 k 1 => -TRYAGAIN", "CART.COMMIT c 1 => OK", "CART.RELEASE c => OK",
+			"CART.SELL c 3 k 1 => -TRYAGAIN",
+		} {
+			c.script(line)
+		}
+	}
+}

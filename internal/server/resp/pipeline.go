@@ -161,6 +161,8 @@ type pipeline struct {
 	again      []*keyQueue // whose calls are to be submitted again, after a pause
 	looked     []*task     // DELs that have just looked at all their keys
 
+	refusedCarts refusedCarts
+
 	parts, bytes     int
 	trailingRefusals int // of all its tasks
 	short            int // parts that need more memory for their replies
@@ -253,13 +255,17 @@ func (v *verdict) on(login *auth.Session) error {
 }
 
 // refuseUnfit refuses q's first parts while they are late, or have lost their token, and reports whether q still has one to send.
+// It refuses them all if the first is a sale that would overtake its reserve.
 func (p *pipeline) refuseUnfit(q *keyQueue, tokens *verdict) bool {
+	overtakes := false
 	for ; q.head != nil; q.head = q.head.next {
 		t := q.head.task
 		if denied := tokens.on(t.login); denied != nil {
 			p.finish(q.head, auth.StatusOf(denied), denied.Error())
 		} else if p.late(t) {
 			p.finish(q.head, command.Unavailable, tooLate)
+		} else if overtakes = overtakes || p.refusedCarts.holdsBack(q.key, &q.head.command); overtakes {
+			p.finish(q.head, command.Unavailable, behindRefusedReserve)
 		} else {
 			q.parked = q.head.waits()
 			return !q.parked
@@ -467,6 +473,9 @@ func (p *pipeline) retire(q *keyQueue) {
 
 func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	part.status, part.reason = status, reason
+	if status.Retryable() {
+		p.refusedCarts.noteRefusal(part.key, &part.command)
+	}
 	part.task.waiting--
 	part.task.answered = p.now
 	if part.look == lookIsDue {

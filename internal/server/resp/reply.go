@@ -135,7 +135,7 @@ func (p *part) failure() string {
 	case p.status == command.Forbidden:
 		return "NOPERM " + p.reason
 	case p.status == command.Unknown:
-		return "UNKNOWN no answer came in time, so this may have been applied; retry with the same id"
+		return "UNKNOWN no answer came in time, so this may have been applied; retry with the same id, within the id window"
 	case p.status == command.Stale:
 		return stale
 	}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/callers"
@@ -52,9 +53,12 @@ type Node struct {
 	Glance func(router.Reads, command.Credential)
 	// Cluster is the cluster's id. INFO shows it, so that a client with several addresses can keep to one cluster.
 	Cluster uint64
-	// IDWindow returns the cluster's id window, or zero until the node has heard of it. INFO shows it, so that a
-	// client can end its retries in time.
-	IDWindow func() time.Duration
+	// Ticks returns what the node has heard of the ticks and the id window, which is zero at first. INFO shows both,
+	// so that a client can date its writes and end its retries in time.
+	Ticks func() ticks.Reading
+	// Addresses returns where the Redis ports of the cluster's nodes are taken to be. INFO shows them, so that a client
+	// can tell a lone survivor from a stranger.
+	Addresses func() []string
 }
 
 // Config is what a Server needs. Zero limits stand for the defaults.

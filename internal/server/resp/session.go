@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/redcon"
 
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/server/callers"
 )
@@ -24,6 +25,8 @@ type session struct {
 	id    int64
 	label callers.Label
 	resp3 bool
+	// sentAt is the tick at which the client says that it first sent the writes which follow, or zero.
+	sentAt ticks.Tick
 
 	login  *auth.Session // is replaced, and never changed
 	grant  auth.Grant    // login's, as of this turn
@@ -138,6 +141,7 @@ func (c *conn) auth(args []string) ([]byte, error) {
 	c.login = &login
 	c.grant, c.denied = login.Grant()
 	c.awaitVouch()
+	c.vouchingLogin = true
 	return ok, nil
 }
 
@@ -152,14 +156,17 @@ func (c *conn) awaitVouch() {
 }
 
 // vouched reports whether the command that called awaitVouch may be answered. If no second node would vouch for the
-// token, the connection ends.
+// token, the command is refused, and a login ends its connection.
 func (c *conn) vouched() bool {
 	select {
 	case err := <-c.vouching:
-		if c.vouching = nil; err != nil {
+		if err != nil && c.vouchingLogin {
 			c.login, c.denied, c.quitting = nobody, err, true
 			c.next.refuse(c.refuseHandshake(denial(err)))
+		} else if err != nil {
+			c.next.refuse(denial(err))
 		}
+		c.vouching, c.vouchingLogin = nil, false
 		return true
 	default:
 		return false
@@ -197,6 +204,8 @@ func (c *conn) selectDatabase(args []string) ([]byte, error) {
 	return ok, nil
 }
 
+const clientUsage = "ID | LIST | GETNAME | SETNAME name | SETINFO name value | SENTAT tick"
+
 func (c *conn) client(args []string) ([]byte, error) {
 	switch sub := strings.ToUpper(args[0]); {
 	case sub == "ID":
@@ -214,6 +223,8 @@ func (c *conn) client(args []string) ([]byte, error) {
 	case sub == "SETINFO" && len(args) == 3 && strings.EqualFold(args[1], "LIB-VER"):
 		c.setLabel(&c.label.LibraryVersion, args[2])
 		return ok, nil
+	case sub == "SENTAT" && len(args) == 2:
+		return c.setSentAt(args[1])
 	case sub == "LIST":
 		return c.listClients(args[1:])
 	case sub == "SETINFO", sub == "NO-EVICT", sub == "NO-TOUCH", sub == "TRACKING" && containsFold(args, "OFF"):

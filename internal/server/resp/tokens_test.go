@@ -3,6 +3,7 @@ package resp
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -147,6 +148,19 @@ func TestASecondNodeVouchesForAuthAndIsAskedOfEachCommand(t *testing.T) {
 		}
 		f.finish(call)
 	}
+}
+
+func TestANodeAnswersNoPingOnItsOwnWordForAToken(t *testing.T) {
+	var records tokenRecords
+	var alone atomic.Bool
+	gate := records.gate()
+	gate.Vouch = func(_ command.Credential, done func(bool)) { go done(!alone.Load()) }
+	c := serve(t, new(fake), Config{Gate: gate}).dial(t)
+	c.script("AUTH "+records.issue(t, "till", auth.Grant{Role: auth.Write})+" => OK", "PING => PONG")
+	alone.Store(true)
+	c.script("PING => -TRYAGAIN", "INFO => -TRYAGAIN")
+	alone.Store(false)
+	c.script("PING => PONG")
 }
 
 func TestATokenThatIsSentAsACommandIsNotQuoted(t *testing.T) {

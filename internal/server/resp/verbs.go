@@ -23,11 +23,13 @@ type verb struct {
 	counts bool // it changes a count without an id, and so needs Config.PlainCounters
 	rank   command.Rank
 	values bool // its reply has values, which may be large
-	// changesCart says that its first argument names a cart, which it changes.
-	changesCart bool
+	// reservesCart says that its first arguments are a cart and the version that it is to have.
+	reservesCart bool
 	// Any other has local, which returns the reply. Its errors begin with their code. It keeps no argument.
 	local func(c *conn, args []string) ([]byte, error)
 	open  bool // it needs no authentication
+	// vouched says that its reply waits for a second node's word on the token, as those on keys do on their way.
+	vouched bool
 }
 
 const many = maxArguments
@@ -80,11 +82,11 @@ func init() {
 		"HELLO":   {usage: "[2 | 3 [AUTH user token] [SETNAME name]]", max: 6, local: (*conn).hello, open: true},
 		"AUTH":    {usage: "[user] token", min: 1, max: 2, local: (*conn).auth, open: true},
 		"QUIT":    {max: many, local: (*conn).quit, open: true},
-		"PING":    {usage: "[message]", max: 1, local: (*conn).ping},
-		"ECHO":    {usage: "message", min: 1, max: 1, local: (*conn).ping},
-		"INFO":    {usage: "[section ...]", max: many, local: (*conn).info},
+		"PING":    {usage: "[message]", max: 1, local: (*conn).ping, vouched: true},
+		"ECHO":    {usage: "message", min: 1, max: 1, local: (*conn).ping, vouched: true},
+		"INFO":    {usage: "[section ...]", max: many, local: (*conn).info, vouched: true},
 		"SELECT":  {usage: "0", min: 1, max: 1, local: (*conn).selectDatabase},
-		"CLIENT":  {usage: "ID | LIST | GETNAME | SETNAME name | SETINFO name value", min: 1, max: many, local: (*conn).client},
+		"CLIENT":  {usage: clientUsage, min: 1, max: many, local: (*conn).client},
 		"SLOWLOG": {usage: "GET [count] | LEN | RESET", min: 1, max: 2, local: (*conn).slowLog},
 		"CONFIG":  {usage: "GET pattern [pattern ...]", min: 2, max: many, local: (*conn).config},
 		"COMMAND": {usage: "[COUNT | LIST | INFO [name ...] | DOCS]", max: many, local: (*conn).commands},
@@ -101,7 +103,7 @@ func init() {
 		"CART.GET": command.CartGet, "GET": command.Get, "MGET": command.Get,
 	} {
 		v := verbs[name]
-		v.rank, v.values, v.changesCart = op.Rank(), op.GetsValue(), op.Cart() && op.Writes()
+		v.rank, v.values, v.reservesCart = op.Rank(), op.GetsValue(), op.Reserves()
 	}
 	verbList = listVerbs()
 }

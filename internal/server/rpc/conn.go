@@ -50,6 +50,7 @@ type conn struct {
 	spare             *transport.Spare // nil if it has an ordinary place
 	listed            *callers.Client
 	forgetDrain       func() bool
+	forgetWarning     func() bool
 	requests, replies quota
 	sizes             Sizes
 
@@ -91,6 +92,7 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 		c.spare.OnDisplace(client.HangUp)
 	}
 	c.forgetDrain = context.AfterFunc(s.drainBegun, client.Wake)
+	c.forgetWarning = context.AfterFunc(s.warningOver, client.Wake)
 	return c
 }
 
@@ -153,17 +155,20 @@ func (c *conn) Read() error {
 }
 
 func (c *conn) followDrain() {
-	switch {
-	case c.phase == open && c.server.drainBegun.Err() != nil:
+	if c.phase == open && c.server.drainBegun.Err() != nil {
 		c.phase = warned
 		c.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
 		c.framer.WritePing(false, drainPing)
-	case c.phase == finishing && len(c.calls) == 0:
+	}
+	if c.phase == warned && c.server.warningOver.Err() != nil {
+		c.takeNoMoreCalls()
+	}
+	if c.phase == finishing && len(c.calls) == 0 {
 		c.phase = closing
 	}
 }
 
-// takeNoMoreCalls follows the answer to drainPing.
+// takeNoMoreCalls follows the answer to drainPing, or the end of the wait for it.
 func (c *conn) takeNoMoreCalls() {
 	if c.phase == warned {
 		c.phase = finishing
@@ -247,6 +252,7 @@ func (c *conn) Close() {
 	c.server.connections.Add(-1)
 	c.listed.Close()
 	c.forgetDrain()
+	c.forgetWarning()
 	c.mu.Lock()
 	c.closeCalls()
 	c.mu.Unlock()

@@ -214,6 +214,24 @@ func TestADrainServesTheCallsThatCrossItsWarningAndNoLaterOne(t *testing.T) {
 	draining.Wait()
 }
 
+func TestADrainNamesTheLastCallOfAClientThatDoesNotAnswerItsWarning(t *testing.T) {
+	s := serve(t, nil)
+	c := s.dial(t)
+	c.call(echoCommand, "abc")
+	c.expect("1: 10 bytes", "1: status 0")
+	s.Drain(10 * time.Millisecond)
+	c.expect("go away after 2147483647: NO_ERROR", "go away after 1: NO_ERROR", "EOF")
+}
+
+func TestAStreamThatIsRefusedByItsVettingIsNotHandled(t *testing.T) {
+	refusal := status.Error(codes.Aborted, "no second node")
+	s := NewServer(Config{VetStream: func(context.Context, string) error { return refusal }})
+	s.RegisterService(&testService, nil)
+	if err := s.methods[echoStream].stream.Handler(nil, &stream{ctx: t.Context()}); err != refusal {
+		t.Errorf("the stream ends with %v", err)
+	}
+}
+
 func TestACallHasTheStampOfItsHeaders(t *testing.T) {
 	s := serve(t, nil)
 	c := s.dial(t)

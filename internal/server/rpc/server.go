@@ -49,8 +49,10 @@ type Config struct {
 	TLS         *tls.Config                 // nil for plain TCP
 	Guard       Guard                       // nil lets everyone in
 	Interceptor grpc.UnaryServerInterceptor // may be nil; it sees no Command
-	Budget      *budget.Budget
-	Callers     *callers.Board // may be nil
+	// VetStream may be nil. It precedes the handler of a method that streams, and may block or refuse the call.
+	VetStream func(ctx context.Context, method string) error
+	Budget    *budget.Budget
+	Callers   *callers.Board // may be nil
 	// These refuse a call for which the budget has no room, and one that has waited too long to be read.
 	NoMemory, Overloaded error
 	// Rank says how soon the calls of a method are refused for the load. If it is nil, none is.
@@ -94,6 +96,9 @@ type Server struct {
 
 	drainBegun context.Context // ends when Drain is called
 	beginDrain context.CancelFunc
+	// warningOver ends when a drain has waited long enough for its clients to acknowledge their warnings.
+	warningOver context.Context
+	endWarning  context.CancelFunc
 }
 
 // NewServer returns a Server with no services.
@@ -106,6 +111,7 @@ func NewServer(cfg Config) *Server {
 		s.spareTLS = certs.NewServer(transport.DefaultLimits.Spare) // unless that is a spare one
 	}
 	s.drainBegun, s.beginDrain = context.WithCancel(context.Background())
+	s.warningOver, s.endWarning = context.WithCancel(context.Background())
 	return s
 }
 
@@ -116,6 +122,14 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 		s.register(prefix+m.MethodName, &method{unary: m.Handler, service: service})
 	}
 	for _, m := range desc.Streams {
+		if vet, handle := s.cfg.VetStream, m.Handler; vet != nil {
+			m.Handler = func(service any, stream grpc.ServerStream) error {
+				if err := vet(stream.Context(), prefix+m.StreamName); err != nil {
+					return err
+				}
+				return handle(service, stream)
+			}
+		}
 		s.register(prefix+m.StreamName, &method{stream: &m, service: service})
 	}
 	s.services[desc.ServiceName] = grpc.ServiceInfo{Metadata: desc.Metadata}
@@ -138,9 +152,12 @@ func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.service
 func (s *Server) Connections() int { return int(s.connections.Load()) }
 
 // Drain tells each client to go elsewhere, and returns when their calls have ended or the time is up.
+// A client that is too busy to answer for half of that time is told all the same which of its calls was the last to be
+// taken. Only that lets its library send later ones elsewhere.
 func (s *Server) Drain(limit time.Duration) {
 	const lookPeriod = 2 * time.Millisecond
 	s.beginDrain()
+	time.AfterFunc(limit/2, s.endWarning)
 	for end := time.Now().Add(limit); s.Connections() > 0 && time.Now().Before(end); {
 		time.Sleep(lookPeriod)
 	}

@@ -1,0 +1,54 @@
+package resp
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
+)
+
+func TestAWriteIsRefusedIfItWasSentBeforeIdsAreSureToBeRemembered(t *testing.T) {
+	t.Parallel()
+	s := serve(t, new(fake), Config{})
+	sentAt := func(tick ticks.Tick) string {
+		return fmt.Sprintf("CLIENT SENTAT %d => %d", tick, s.heard.Reading().Now)
+	}
+	hear := func(r ticks.Reading) *rawClient {
+		s.heard.Hear(r)
+		s.gates.SetFloor(r.Now)
+		return s.dial(t)
+	}
+	const applied, refused = "CART.RELEASE cart => OK", "CART.RELEASE cart => -TRYAGAIN"
+
+	first := s.heard.Reading()
+	reading := first
+	reading.Now = first.Now.Add(first.Window)
+	hear(reading).script(
+		applied, sentAt(first.Now), refused, refused, "STOCK.GET k => [0 0]", sentAt(first.Now+1), applied,
+		"CLIENT SENTAT soon => -ERR", "CLIENT SENTAT 0 => -ERR",
+	)
+
+	// Nobody knows any more how short the window was before it changed.
+	justBefore := reading.Now - ticks.Tick(0).Add(5*time.Second)
+	hear(reading.WithWindow(ticks.MaxWindow)).script(sentAt(first.Now+1), refused, sentAt(justBefore), applied)
+}
+
+func TestAnOldWriteIsNotStaleWhileACopyOfItMayYetApply(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		f := new(fake)
+		s, held := serve(t, f, Config{Timeout: time.Minute}), f.hold(func(*command.Call) bool { return true })
+		s.heard.Hear(s.heard.Reading().WithWindow(ticks.MinWindow))
+		s.tick(0)
+		c := s.dial(t)
+		c.send("CART.RELEASE doubted", "CART.RELEASE doubted", "CART.RELEASE refused")
+		doubted, refused := next(t, held), next(t, held)
+		time.Sleep(2 * ticks.MinWindow)
+		doubted.Finish(command.Unknown)
+		refused.Finish(command.Unavailable)
+		c.expect("-UNKNOWN", "-UNKNOWN", "-STALE")
+		next(t, held).Finish(command.Stale)
+	})
+}
