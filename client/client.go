@@ -60,6 +60,7 @@ type options struct {
 	token         string
 	clusterID     string
 	timeout       time.Duration
+	timeoutGiven  bool // by WithTimeout
 	maxPending    int
 	addressMap    func(string) string
 	routerRuntime sched.Runtime // if set, the router waits by its clock
@@ -77,7 +78,9 @@ func WithToken(token string) Option { return func(o *options) { o.token = token 
 func WithClusterID(id string) Option { return func(o *options) { o.clusterID = id } }
 
 // WithTimeout sets how long to keep trying when there is no context, or it has no deadline.
-func WithTimeout(d time.Duration) Option { return func(o *options) { o.timeout = min(d, maxTimeout) } }
+func WithTimeout(d time.Duration) Option {
+	return func(o *options) { o.timeout, o.timeoutGiven = min(d, maxTimeout), true }
+}
 
 // WithMaxPending bounds the commands that await an answer, by default 262,144.
 // Any more fail at once with ErrTryAgain.

@@ -63,11 +63,13 @@ func (s Status) String() string { return command.IDStatus(s).String() }
 // idBytes is how many random bytes a NewID encodes.
 const idBytes = 16
 
-// NewID returns an id, or a name for a hold, made of 128 random bits.
+// NewID returns an id, or a name for a hold, made of 127 random bits. It begins with a letter, so that no command
+// line takes it for a flag.
 func NewID() string {
 	var random [idBytes]byte
 	binary.LittleEndian.PutUint64(random[:], rand.Uint64())
 	binary.LittleEndian.PutUint64(random[8:], rand.Uint64())
+	random[0] >>= 1
 	return base64.RawURLEncoding.EncodeToString(random[:])
 }
 

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -27,6 +28,9 @@ var ErrNoSnapshot = errors.New("the counts are not of one moment")
 //
 // The records are read in pages as they are yielded, and the cluster keeps nothing for them but its history. If that no
 // longer reaches back to the moment, the sequence ends with ErrTrimmed. Other errors are as for Scan.
+//
+// To find the moment can take up to a minute, when very many holds have just run out. A deadline of ctx bounds that
+// wait, and so does WithTimeout. The default timeout only ends the retries.
 func (c *Client) Snapshot(ctx context.Context, start, end string) (iter.Seq2[Row, error], error) {
 	cut, err := c.takeCut(ctx, &larchpb.CutRequest{Start: []byte(start), End: []byte(end)})
 	if err != nil {
@@ -75,12 +79,18 @@ func withSettlements(rows iter.Seq2[Row, error], settlements []*larchpb.Settleme
 }
 
 // takeCut asks one node after another, until one gives a definite answer or the time is up. A node that is cut off
-// from its peers can take the Client's whole timeout to say so. A second node is therefore asked unless ctx has ended.
+// from its peers can take the default timeout to say so. A second node is therefore asked unless a limit was given.
 func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*larchpb.CutResponse, error) {
-	timeout, _ := c.timeFor(ctx)
+	timeout, deadline := c.timeFor(ctx)
 	giveUpAt := c.runtime.Now() + timeout
+	attempts, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	if deadline == 0 && c.timeoutGiven {
+		defer time.AfterFunc(timeout, cancel).Stop()
+	}
 	for attempt, candidates := 1, c.seeds; ; attempt++ {
-		node, cut, err := c.askForCut(ctx, candidates, request)
+		node, cut, err := c.askForCut(attempts, candidates, request)
 		failure := &Error{Op: opNames[command.ScanAt], Key: string(request.GetStart()), detail: status.Convert(err).Message()}
 		switch code := status.Code(err); {
 		case err == nil:
@@ -95,14 +105,14 @@ func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*lar
 			failure.Err = ErrUnauthenticated
 		case c.ctx.Err() != nil:
 			failure.Err = ErrClosed
-		case ctx.Err() != nil || attempt > 1 && c.runtime.Now() > giveUpAt:
+		case attempts.Err() != nil || attempt > 1 && c.runtime.Now() > giveUpAt:
 			failure.Err, failure.cause = ErrTryAgain, ctx.Err()
 		default:
 			others := slices.DeleteFunc(shuffledMembers(node), func(addr string) bool { return addr == node.Addr })
 			if candidates = others[:min(len(others), maxCandidates)]; len(candidates) == 0 {
 				candidates = c.seeds
 			}
-			sleep(ctx, refreshGap)
+			sleep(attempts, refreshGap)
 			continue
 		}
 		return nil, failure
