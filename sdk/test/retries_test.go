@@ -3,10 +3,8 @@
 package test
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -39,7 +37,13 @@ func TestAnErrorSpeaksForEveryAttempt(t *testing.T) {
 		{"broken, then refused for now", add, []string{hangUp, tryAgain}, failure("UNKNOWN"), 0},
 		{"frozen, then refused for now", add, []string{freeze, tryAgain}, failure("UNKNOWN"), 0},
 		{"frozen for good", add, []string{freeze}, failure("UNKNOWN"), 0},
-		{"stale", add, []string{unknown, "-STALE held up", ":7"}, failure("STALE"), 2},
+		{"stale", add, []string{tryAgain, "-STALE held up", ":7"}, failure("STALE"), 2},
+		{"unknown, then stale", add, []string{unknown, "-STALE held up", ":7"}, failure("UNKNOWN"), 2},
+		{"too old, but never in doubt", add, []string{tooOld, ":7"}, result(7), 2},
+		{"unknown, then too old", add, []string{unknown, tooOld, ":7"}, failure("UNKNOWN"), 2},
+		{"the wrong type", commit, []string{"-WRONGTYPE no"}, failure("WRONGTYPE"), 1},
+		{"unknown, then a recorded wrong type", add, []string{unknown, "-WRONGTYPE no"}, failure("WRONGTYPE"), 2},
+		{"unknown, then the wrong type for a hold", commit, []string{unknown, "-WRONGTYPE no"}, failure("UNKNOWN"), 2},
 		{"revoked", add, []string{tryAgain, "-NOAUTH\trevoked"}, failure("NOAUTH"), 2},
 		{"unknown, then revoked", add, []string{unknown, "-NOAUTH revoked"}, failure("UNKNOWN"), 2},
 		{"unknown, then forbidden", add, []string{unknown, "-NOPERM no"}, failure("UNKNOWN"), 2},
@@ -131,11 +135,7 @@ func TestAnAbandonedConnectionDeliversNothingMore(t *testing.T) {
 			})
 			s := settings{Addresses: nodes.addresses, TimeoutMs: shortMs}
 			if secure {
-				ca, node, _ := makeCertificates(t)
-				pair, err := tls.LoadX509KeyPair(filepath.Join(node, "node.crt"), filepath.Join(node, "node.key"))
-				must(t, err)
-				nodes.tls.Store(&tls.Config{Certificates: []tls.Certificate{pair}})
-				s.CAFile = filepath.Join(ca, "ca.crt")
+				s.CAFile = nodes.useTLS(t)
 			}
 			large := call("stock_add", strings.Repeat("k", 1<<20), 1, "d1")
 			d := f.start(t, s)
@@ -204,6 +204,7 @@ func TestAShortTimeoutLeavesTimeForASecondNode(t *testing.T) {
 func TestAFrozenNodeIsLeftForGood(t *testing.T) {
 	eachForm(t, func(t *testing.T, f form) {
 		nodes := startScripted(t, 3, inTurn(freeze, ":1"))
+		nodes.frozenHome.Store(true)
 		d := f.start(t, settings{Addresses: nodes.addresses, TimeoutMs: 2 * shortMs})
 		for range 3 {
 			d.expect(add, result(1))
@@ -229,6 +230,7 @@ func TestAClientBeginsBesideDeadAndFrozenAddresses(t *testing.T) {
 		}()
 		live := startScripted(t, 1, inTurn(":1"))
 		addresses := []string{frozen.Addr().String(), dead.Addr().String(), live.addresses[0]}
+		live.absent.Store(new(strings.Join(addresses[:2], ",")))
 		f.start(t, settings{Addresses: addresses, TimeoutMs: shortMs}).expect(add, result(1))
 	})
 }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,10 +26,19 @@ const (
 	silence = "silence" // This command gets no reply, but the next is read.
 )
 
+// pause, within a reply, delays the rest of it by pauseTime.
+const pause, pauseTime = "\x00", 100 * time.Millisecond
+
+// homeCheck is what a client asks a node that it has left. No script sees it.
+const homeCheck = "STOCK.STATUS larchkv home"
+
 const (
+	tooOld   = "-TRYAGAIN\tsent too long ago"
 	tryAgain = "-TRYAGAIN\tno majority"
 	unknown  = "-UNKNOWN no answer came in time"
 )
+
+const firstTick = 1 << 42
 
 // scripted is some nodes that greet as Larch's do, and answer other commands as a test says.
 // They share one script, so it does not matter with which of them a client begins.
@@ -36,12 +47,17 @@ type scripted struct {
 	listeners  []net.Listener
 	cluster    atomic.Int64
 	idWindowMs atomic.Int64
+	tick       atomic.Int64               // If this is zero, the nodes are of a release that dates no writes.
+	absent     atomic.Pointer[string]     // the addresses of nodes that are listed, and not scripted
 	tls        atomic.Pointer[tls.Config] // If this is set, new connections use TLS.
+	frozenHome atomic.Bool                // No node answers a homeCheck.
 	serving    atomic.Int64               // how many connections are still being read
 
 	mu       sync.Mutex
 	received []string
-	nodes    []int // which node received each
+	nodes    []int      // which node received each
+	dates    []int64    // what its connection had last said by CLIENT SENTAT
+	sockets  []net.Conn // on which each came
 	open     []net.Conn
 }
 
@@ -57,6 +73,7 @@ func startScripted(t *testing.T, nodes int, answer script) *scripted {
 	s := new(scripted)
 	s.cluster.Store(rand.Int64()) // Another test may be given a port that this one has closed.
 	s.idWindowMs.Store(time.Hour.Milliseconds())
+	s.tick.Store(firstTick)
 	for node := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)
@@ -92,6 +109,7 @@ func (s *scripted) serve(conn net.Conn, node int, answer script) {
 	if config := s.tls.Load(); config != nil {
 		conn = tls.Server(conn, config)
 	}
+	var date int64
 	for reader := redcon.NewReader(conn); ; {
 		read, err := reader.ReadCommand()
 		if err != nil {
@@ -99,11 +117,18 @@ func (s *scripted) serve(conn net.Conn, node int, answer script) {
 		}
 		command := strings.Join(each(read.Args, func(word []byte) string { return string(word) }), " ")
 		reply := "+OK"
-		if strings.HasPrefix(command, "INFO") {
-			info := fmt.Sprintf("larch_cluster_id:%x\r\nlarch_id_window_ms:%d\r\n", s.cluster.Load(), s.idWindowMs.Load())
-			reply = fmt.Sprintf("$%d\r\n%s", len(info), info)
-		} else if !strings.HasPrefix(command, "CLIENT") {
-			reply = answer(command, s.record(command, node))
+		switch {
+		case strings.HasPrefix(command, "INFO"):
+			reply = s.info()
+		case strings.HasPrefix(command, "CLIENT SENTAT") && s.tick.Load() == 0:
+			reply = hangUp
+		case strings.HasPrefix(command, "CLIENT SENTAT"):
+			date, _ = strconv.ParseInt(string(read.Args[2]), 10, 64)
+			reply = fmt.Sprint(":", s.tick.Load())
+		case command == homeCheck && s.frozenHome.Load():
+			reply = freeze
+		case command != homeCheck && !strings.HasPrefix(command, "CLIENT"):
+			reply = answer(command, s.record(command, node, date, conn))
 		}
 		switch reply {
 		case hangUp:
@@ -114,14 +139,42 @@ func (s *scripted) serve(conn net.Conn, node int, answer script) {
 		case silence:
 			continue
 		}
-		fmt.Fprint(conn, reply, "\r\n")
+		for i, piece := range strings.Split(reply+"\r\n", pause) {
+			if i > 0 {
+				time.Sleep(pauseTime)
+			}
+			if _, err := fmt.Fprint(conn, piece); err != nil {
+				return
+			}
+		}
 	}
 }
 
-func (s *scripted) record(command string, node int) (earlier int) {
+func (s *scripted) info() string {
+	info := fmt.Sprintf("larch_cluster_id:%x\r\nlarch_id_window_ms:%d\r\n", s.cluster.Load(), s.idWindowMs.Load())
+	if tick := s.tick.Load(); tick != 0 {
+		info += fmt.Sprintf("larch_tick:%d\r\n", tick)
+	}
+	if absent := s.absent.Load(); absent != nil {
+		info += fmt.Sprintf("larch_nodes:%s\r\n", *absent)
+	}
+	return fmt.Sprintf("$%d\r\n%s", len(info), info)
+}
+
+// useTLS has new connections use TLS, and returns the file of its authority.
+func (s *scripted) useTLS(t *testing.T) (caFile string) {
+	ca, node, _ := makeCertificates(t)
+	pair, err := tls.LoadX509KeyPair(filepath.Join(node, "node.crt"), filepath.Join(node, "node.key"))
+	must(t, err)
+	s.tls.Store(&tls.Config{Certificates: []tls.Certificate{pair}})
+	return filepath.Join(ca, "ca.crt")
+}
+
+func (s *scripted) record(command string, node int, date int64, socket net.Conn) (earlier int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.received, s.nodes = append(s.received, command), append(s.nodes, node)
+	s.dates, s.sockets = append(s.dates, date), append(s.sockets, socket)
 	return len(s.received) - 1
 }
 

@@ -101,7 +101,7 @@ async def main_asyncio(settings: Json) -> None:
 
 
 def main_blocking(settings: Json) -> None:
-    with connect(larchkv.Client, settings) as client, ThreadPoolExecutor(32) as threads:
+    with connect(larchkv.Client, settings) as client, ThreadPoolExecutor(128) as threads:
         for line in sys.stdin:
             threads.submit(serve_blocking, client, decode(line))
 

@@ -3,11 +3,14 @@
 import asyncio
 import os
 import pickle
+import socket
 import subprocess
 import sys
-import unittest
+import threading
+import unittest.mock
 import uuid
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, assert_type, cast
 
 import larchkv
@@ -117,6 +120,57 @@ class PythonTest(unittest.TestCase):
             assert calls
         """
         subprocess.run([sys.executable, "-c", script], check=True)
+
+    def test_a_fork_inherits_no_lock_of_tls(self) -> None:
+        """The context stands in for a real one, which holds a lock of its own while it wraps a socket."""
+        script = f"""if True:
+            import contextlib, larchkv, os, ssl, threading, time, warnings
+            warnings.simplefilter("ignore")
+            lock, wrapping = threading.Lock(), threading.Event()
+            class Context(ssl.SSLContext):
+                def wrap_socket(self, *_, **__):
+                    with lock:
+                        wrapping.set()
+                        time.sleep(0.5)
+                    raise ssl.SSLCertVerificationError
+            def call():
+                with contextlib.suppress(larchkv.InvalidError):
+                    larchkv.Client({ADDRESSES!r}, tls=Context(ssl.PROTOCOL_TLS_CLIENT)).stock_get("k")
+            threading.Thread(target=call).start()
+            wrapping.wait()
+            if not os.fork():
+                os._exit(lock.locked())
+            assert os.wait()[1] == 0
+        """
+        subprocess.run([sys.executable, "-c", script], check=True)
+
+    def test_a_lookup_that_hangs_keeps_no_call(self) -> None:
+        look_up, released, asked = socket.getaddrinfo, threading.Event(), []
+
+        def resolver(host: str, *more: Any, **options: Any) -> Any:
+            if host == "gone.test":
+                asked.append(host)
+                released.wait(60)
+            return look_up("127.0.0.1", *more, **options)
+
+        async def get(address: str) -> None:
+            await larchkv.AsyncClient(address, timeout=0.2).stock_get(self.key)
+
+        self.enterContext(unittest.mock.patch("socket.getaddrinfo", resolver))
+        self.addCleanup(released.set)
+        port = ADDRESSES.rpartition(":")[2]
+        with self.assertRaises(larchkv.NotAppliedError):
+            asyncio.run(get(f"gone.test:{port}"))
+        with larchkv.Client(f"gone.test:{port}", timeout=0.2) as larch:
+            for _ in range(3):
+                self.assertRaises(larchkv.NotAppliedError, larch.stock_get, self.key)
+        self.assertLessEqual(len(asked), 2)
+        with larchkv.Client(f"node.test:{port}", timeout=60) as larch:
+            self.assertEqual(larch.stock_get(self.key).on_hand, 0)
+
+    def test_a_call_without_a_limit_can_wait_for_a_connection(self) -> None:
+        with larchkv.Client(ADDRESSES, timeout=sys.maxsize, max_connections=1) as larch, ThreadPoolExecutor(8) as pool:
+            self.assertEqual({stock.on_hand for stock in pool.map(larch.stock_get, [self.key] * 200)}, {0})
 
     def test_a_second_event_loop_is_refused_before_anything_is_sent(self) -> None:
         larch = larchkv.AsyncClient(ADDRESSES)

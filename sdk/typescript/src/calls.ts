@@ -6,8 +6,12 @@ import {Command, errorClass, type ErrorClass, shortages} from "./wire.js";
 
 // The cluster records nothing of these, so they say nothing of another copy of the command, which may apply even later.
 const OF_ONE_ATTEMPT: ErrorClass[] = [
-  errors.InvalidError, errors.UnauthenticatedError, errors.ForbiddenError, errors.NoHoldError,
+  errors.InvalidError, errors.UnauthenticatedError, errors.ForbiddenError, errors.NoHoldError, errors.StaleError,
 ];
+// These bring no id of their own, under which a WRONGTYPE could be recorded.
+const ON_A_HOLD: unknown[] = ["STOCK.COMMIT", "STOCK.RELEASE", "STOCK.EXTEND"];
+// A node begins so when it refuses a write for its date.
+const TOO_OLD = "TRYAGAIN sent too long ago";
 
 /** A command, and what has become of it. */
 export class Call {
@@ -16,6 +20,8 @@ export class Call {
    * Nothing clears it: from then on, only a result or a recorded refusal is a definite outcome.
    */
   doubtedSince: number | undefined;
+  /** That copy's date, if it had one; see `Link`. */
+  firstDate: number | undefined;
   ended = false;
   /** Once the call has ended, its result or its LarchError. */
   outcome: unknown;
@@ -25,20 +31,23 @@ export class Call {
   }
 
   /** Ends the call with a reply, unless the reply asks for another attempt. */
-  takeReply(reply: unknown, sentAt: number): void {
+  takeReply(reply: unknown, sentAt: number, date: number | undefined): void {
     if (!(reply instanceof ErrorReply)) {
       this.#end(this.command.parse(reply as never));
       return;
     }
     const reason = reply.message.replaceAll("\t", " ");
     const kind = errorClass(reason);
+    const isWrongTypeOnAHold = kind === errors.WrongTypeError && ON_A_HOLD.includes(this.command.words[0]);
     if (kind === errors.OutcomeUnknownError) {
-      this.doubt(sentAt);
+      this.doubt(sentAt, date);
     } else if (!kind) {
-      this.doubt(sentAt); // A code from a later release promises us nothing.
+      this.doubt(sentAt, date); // A code from a later release promises us nothing.
       this.giveUp(new errors.InvalidError(reason));
-    } else if (OF_ONE_ATTEMPT.includes(kind)) {
+    } else if (OF_ONE_ATTEMPT.includes(kind) || isWrongTypeOnAHold) {
       this.giveUp(new kind(reason));
+    } else if (this.doubtedSince !== undefined && reason.startsWith(TOO_OLD)) {
+      this.giveUp(new errors.NotAppliedError("its id may be forgotten, so it is not safe to repeat; read the count"));
     } else if (kind === errors.InsufficientError) {
       this.#end(new errors.InsufficientError(`${String(this.command)}: ${reason}`, shortages(this.command, reason)));
     } else if (kind !== errors.NotAppliedError) {
@@ -47,8 +56,10 @@ export class Call {
   }
 
   /** Notes that the copy which was sent at that time may have been applied. */
-  doubt(sentAt: number): void {
-    if (this.command.writes) this.doubtedSince ??= sentAt;
+  doubt(sentAt: number, date: number | undefined): void {
+    if (!this.command.writes || this.doubtedSince !== undefined) return;
+    this.doubtedSince = sentAt;
+    this.firstDate = date;
   }
 
   /** Ends the call with what stopped its last attempt, unless an earlier attempt may have been applied. */

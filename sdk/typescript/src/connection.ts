@@ -1,7 +1,7 @@
 /** A connection to one node, which many calls share. It never reconnects, and never sends anything twice. */
 
 import {subscribe, unsubscribe} from "node:diagnostics_channel";
-import {connect, type Socket} from "node:net";
+import {connect, type LookupFunction, type Socket} from "node:net";
 import type {ConnectionOptions} from "node:tls";
 import {createClient, ErrorReply, RESP_TYPES} from "@redis/client";
 import type {Name} from "./results.js";
@@ -40,18 +40,26 @@ interface Waiter {
 
 // Node takes a longer timer for one of a millisecond.
 export const LONGEST_TIMER_MS = 2 ** 31 - 1;
+// A wait looks so often for a part of a reply. A node that freezes within one is left that much later.
+const LOOKS_PER_PATIENCE = 4;
 
-function newRedisClient({host, port}: Address, {tls, token}: Credentials, signal: AbortSignal) {
-  const socket = {host, port, signal, reconnectStrategy: false as const, connectTimeout: LONGEST_TIMER_MS};
+function newTemplate() {
   return createClient({
-    socket: tls ? {...tls, ...socket, tls: true} : socket,
-    password: token,
     RESP: 2,
     disableOfflineQueue: true,
     disableClientInfo: true,
     // Numbers are read as text, since the library would round those beyond 2^53.
     commandOptions: {timeout: 0, typeMapping: {[RESP_TYPES.NUMBER]: String, [RESP_TYPES.BLOB_STRING]: Buffer}},
   });
+}
+
+// createClient builds a class of all Redis's commands, for tens of milliseconds. Duplicates share their original's.
+let template: ReturnType<typeof newTemplate> | undefined;
+
+function newRedisClient({host, port}: Address, {tls, token}: Credentials, lookup: LookupFunction, signal: AbortSignal) {
+  const socket = {host, port, lookup, signal, reconnectStrategy: false as const, connectTimeout: LONGEST_TIMER_MS};
+  template ??= newTemplate();
+  return template.duplicate({socket: tls ? {...tls, ...socket, tls: true} : socket, password: token});
 }
 
 /** Runs a function, and returns its result with the socket that it has opened. The library shows no other way to it. */
@@ -81,18 +89,20 @@ export class Connection {
   #retired = false;
   #tcp: Socket | undefined; // With TLS, this is the socket beneath it.
   #abandoned = false; // Some caller has stopped waiting, so its commands may still be on their way.
-  #heardAt = 0; // When the latest reply came, for any call.
+  #heardAt = 0; // When the node was last heard, for any call.
+  #heardBytes = 0; // How many bytes had come by then.
   // One timer serves all waiters, which is much cheaper than one for each. It fires no later than any of them is due.
   #timer: NodeJS.Timeout | undefined;
   #timerAt = Infinity;
 
-  constructor(address: Address, {tls, token}: Credentials) {
+  constructor(address: Address, {tls, token}: Credentials, lookup: LookupFunction) {
     if (tls) {
       // A TLS socket cannot be reset, so it is laid over a socket of our own, whose errors it reports.
-      this.#tcp = connect({host: address.host, port: address.port, noDelay: true, keepAlive: true});
+      this.#tcp = connect({host: address.host, port: address.port, lookup, noDelay: true, keepAlive: true});
       this.#tcp.on("error", () => undefined).unref();
     }
-    this.#redis = newRedisClient(address, {tls: tls && {...tls, socket: this.#tcp}, token}, this.#aborter.signal);
+    const credentials = {tls: tls && {...tls, socket: this.#tcp}, token};
+    this.#redis = newRedisClient(address, credentials, lookup, this.#aborter.signal);
     this.#redis.on("error", () => {
       this.retire(); // The calls that are under way get the error from their own promises.
     });
@@ -113,6 +123,11 @@ export class Connection {
   /** Returns the reply to one command, and rejects if that is an error. */
   ask(words: readonly Name[], limits: Limits): Promise<unknown> {
     return this.#one(this.#redis.sendCommand(words), limits);
+  }
+
+  /** Sends a command whose reply nobody awaits. The commands that are sent right behind it bound the wait. */
+  sendAhead(words: readonly Name[]): Promise<unknown> {
+    return this.#redis.sendCommand(words);
   }
 
   /** Sends commands in one pipeline, of which there must be some. */
@@ -152,9 +167,9 @@ export class Connection {
       this.#timer?.ref();
     }
     this.#last = waiter;
-    this.#wakeBy(this.#dueAt(waiter));
+    this.#wakeFor(waiter, waiter.begunAt);
     const take = (reply: unknown) => {
-      this.#heardAt = performance.now();
+      this.#listen();
       if (waiter.replies.push(reply) === expected.length) this.#end(waiter, undefined);
     };
     const fail = (error: Error) => {
@@ -181,7 +196,16 @@ export class Connection {
     return Math.min(Math.max(begunAt, this.#heardAt) + limits.patienceMs, limits.deadline);
   }
 
-  #wakeBy(time: number): void {
+  /** Notes whether more bytes have come. The library tells only of whole replies, but a part of one is no silence. */
+  #listen(): void {
+    const bytes = this.#tcp?.bytesRead ?? 0;
+    if (bytes === this.#heardBytes) return;
+    this.#heardBytes = bytes;
+    this.#heardAt = performance.now();
+  }
+
+  #wakeFor(waiter: Waiter, now: number): void {
+    const time = Math.min(this.#dueAt(waiter), now + waiter.limits.patienceMs / LOOKS_PER_PATIENCE);
     if (time >= this.#timerAt) return;
     clearTimeout(this.#timer);
     this.#timerAt = time;
@@ -191,12 +215,13 @@ export class Connection {
   }
 
   #endOverdue(): void {
+    this.#listen();
     const now = performance.now();
     this.#timerAt = Infinity;
     const overdue = [];
     for (let waiter = this.#first; waiter; waiter = waiter.next) {
       if (this.#dueAt(waiter) <= now) overdue.push(waiter);
-      else this.#wakeBy(this.#dueAt(waiter));
+      else this.#wakeFor(waiter, now);
     }
     const failure = new Error("no reply in time");
     this.#abandoned ||= overdue.some(waiter => !waiter.ended);

@@ -2,26 +2,37 @@
 
 import {ErrorReply} from "@redis/client";
 import {type Address, Connection, type Credentials, type Limits, LONGEST_TIMER_MS} from "./connection.js";
-import {InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError} from "./errors.js";
+import {
+  ForbiddenError, InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError,
+} from "./errors.js";
+import {Link} from "./links.js";
+import {Names, shuffled} from "./names.js";
 import {errorClass, type ErrorClass} from "./wire.js";
 
 // Once most addresses have named their cluster, the others have this long in which to contradict them.
 const SURVEY_GRACE_MS = 500;
+// A sound node answers within 3.75 s, if only with TRYAGAIN or UNKNOWN. One that is silent for longer is frozen.
+export const MAX_PATIENCE_MS = 4000;
+// A client that has left its home node looks so often, or up to twice as often, whether that serves again.
+const HOME_CHECK_MS = 10_000;
+const HOME_CHECK = ["STOCK.STATUS", "larchkv", "home"];
 
 /** What a node says of its cluster. The id window is zero if the node has yet to hear of it. */
 interface Greeting {
   clusterId: string;
   idWindowMs: number;
+  /** The HOST:PORT of each node's Redis port, be it dead or alive. Only a survey asks for them. */
+  nodes: string[];
 }
 
-/** Reads an array of HOST:PORT, or one string of them with commas between. */
+/** Reads an array of HOST:PORT, or one string of them with commas between, and puts them in random order. */
 function parseAddresses(addresses: string | readonly string[]): [Address, ...Address[]] {
   const given: unknown = typeof addresses === "string" ? addresses.split(",") : addresses;
   if (!Array.isArray(given)) {
     throw new InvalidError("the addresses must be an array of HOST:PORT, or one string with commas between");
   }
   const texts = given.map(address => String(address).trim());
-  const [first, ...rest] = [...new Set(texts)].map(text => {
+  const [first, ...rest] = shuffled([...new Set(texts)]).map(text => {
     const url = URL.canParse(`larch://${text}`) ? new URL(`larch://${text}`) : undefined;
     if (url?.host !== text || !Number(url.port)) {
       throw new InvalidError("each address must be the HOST:PORT of a node's Redis port");
@@ -67,13 +78,17 @@ export class Nodes {
   closed = false;
   surveyed = false;
 
+  /** Programs that have the same list spread over its nodes, and those that lose one node spread over the others. */
+  readonly #home: Address;
+  #checkHomeAt: number | undefined;
   readonly #credentials: Credentials;
+  readonly #names = new Names();
   #clusterId: string | undefined;
   #survey: Promise<void> | undefined;
-  readonly #shared = new Map<Address, Connection>();
-  readonly #opening = new Map<Address, Promise<Connection>>();
+  readonly #shared = new Map<Address, Link>();
+  readonly #opening = new Map<Address, Promise<Link>>();
   /** Idle connections for reads that wait, which would hold up all the calls behind them on a shared one. */
-  readonly #spare = new Map<Address, Connection[]>();
+  readonly #spare = new Map<Address, Link[]>();
 
   constructor(addresses: string | readonly string[], credentials: Credentials, clusterId: string | undefined) {
     if (typeof credentials.tls === "string" || credentials.tls instanceof Uint8Array) {
@@ -86,6 +101,7 @@ export class Nodes {
       throw new InvalidError("clusterId must be the id that larch status shows");
     }
     [this.preferred] = this.addresses = parseAddresses(addresses);
+    this.#home = this.preferred;
     this.#credentials = credentials;
     this.#clusterId = clusterId && BigInt(`0x${clusterId}`).toString(16);
   }
@@ -110,8 +126,8 @@ export class Nodes {
     await new Promise(stopWaiting => {
       const ask = async (address: Address) => {
         try {
-          const [connection, greeting] = await this.#connect(address, limits);
-          connection.retire();
+          const [link, greeting] = await this.#connect(address, limits, "nodes");
+          link.connection.retire();
           answers.set(address, greeting);
           if (2 * ++greeted > this.addresses.length) {
             grace ??= setTimeout(stopWaiting, Math.min(SURVEY_GRACE_MS, limits.patienceMs));
@@ -127,38 +143,90 @@ export class Nodes {
   }
 
   #chooseCluster(answers: Map<Address, Greeting | LarchError>): void {
-    const found = [...answers].flatMap(([address, a]) => (a instanceof LarchError ? [] : [{address, ...a}]));
+    const found = this.addresses.flatMap(address => {
+      const answer = answers.get(address);
+      return !answer || answer instanceof LarchError ? [] : [{address, ...answer}];
+    });
     if (new Set(found.map(node => node.clusterId)).size > 1) {
       const list = found.map(node => `${node.address.text} is of ${node.clusterId}`).join(", ");
       throw new OtherClusterError(`the addresses belong to different clusters: ${list}; mend them, or give clusterId`);
     }
-    const chosen = found[Math.floor(Math.random() * found.length)]; // Programs with one list spread over its nodes.
+    const [chosen] = found;
     if (!chosen) {
       const problems = [...answers.values()].filter(answer => answer instanceof LarchError);
       const kinds = problems.map(problem => problem.constructor as ErrorClass);
       const kind = [UnauthenticatedError, NotAppliedError].find(k => kinds.includes(k)) ?? kinds[0] ?? NotAppliedError;
       throw new kind(problems.map(problem => problem.message).join("; "));
     }
+    const unknown = this.#clusterId ? [] : this.#unknownTo(found);
+    if (2 * unknown.length >= this.addresses.length) {
+      throw new NotAppliedError(
+        `${chosen.address.text} is of cluster ${chosen.clusterId}, which may be a stranger: it has no node at ` +
+        `${unknown.map(({text}) => text).join(", ")}, and none answers there; ` +
+        "give clusterId, or take those off the list",
+      );
+    }
     this.preferred = chosen.address;
     this.#clusterId = chosen.clusterId;
     this.surveyed = true;
   }
 
+  /**
+   * A cluster is believed only if most addresses are its own: they say so, or it lists them among its nodes'. So a lone
+   * survivor is believed, since it knows the dead, and a stranger is not. This returns the other addresses.
+   */
+  #unknownTo(found: (Greeting & {address: Address})[]): Address[] {
+    const listed = new Set(found.flatMap(node => node.nodes));
+    const isListed = ({host, port}: Address) => [host, ...this.#names.known(host)].some(
+      name => listed.has(name.includes(":") ? `[${name}]:${port}` : `${name}:${port}`),
+    );
+    return this.addresses.filter(address => !found.some(node => node.address === address) && !isListed(address));
+  }
+
+  /**
+   * Has a client that is away return, once its home serves. Restarts would otherwise sweep all clients together.
+   * The check is made in the background, so that no call waits for a node that is still frozen or cut off.
+   */
+  considerGoingHome(): void {
+    const due = this.#checkHomeAt;
+    if (this.preferred === this.#home) {
+      this.#checkHomeAt = undefined;
+    } else if (due === undefined || performance.now() >= due) {
+      this.#checkHomeAt = performance.now() + HOME_CHECK_MS * (1 - Math.random() / 2);
+      if (due !== undefined) void this.#checkHome();
+    }
+  }
+
+  async #checkHome(): Promise<void> {
+    const limits = {patienceMs: MAX_PATIENCE_MS, deadline: performance.now() + MAX_PATIENCE_MS};
+    let link: Link | undefined;
+    try {
+      [link] = await this.#connect(this.#home, limits);
+      await link.connection.ask(HOME_CHECK, limits);
+      this.preferred = this.#home;
+    } catch (error) {
+      // A token with a prefix gets NOPERM. But then the node has just had a second node vouch for that token.
+      if (error instanceof ErrorReply && errorClass(error.message) === ForbiddenError) this.preferred = this.#home;
+    } finally {
+      link?.connection.retire();
+    }
+  }
+
   /** Returns the connection that calls to a node share, if it is open. */
-  shared(address: Address): Connection | undefined {
-    const connection = this.#shared.get(address);
-    return connection?.isSound ? connection : undefined;
+  shared(address: Address): Link | undefined {
+    const link = this.#shared.get(address);
+    return link?.connection.isSound ? link : undefined;
   }
 
   /** Opens that connection, once for all the calls that want it. */
-  openShared(address: Address, limits: Limits): Promise<Connection> {
+  openShared(address: Address, limits: Limits): Promise<Link> {
     let opening = this.#opening.get(address);
     if (opening) return until(limits.deadline, opening);
     opening = this.#connect(address, limits)
-      .then(([connection]) => {
-        this.#shared.set(address, connection);
-        if (this.closed) connection.retire();
-        return connection;
+      .then(([link]) => {
+        this.#shared.set(address, link);
+        if (this.closed) link.connection.retire();
+        return link;
       })
       .finally(() => this.#opening.delete(address));
     this.#opening.set(address, opening);
@@ -166,14 +234,14 @@ export class Nodes {
   }
 
   /** Returns a connection for the caller alone, who must give it back. */
-  async borrow(address: Address, limits: Limits): Promise<Connection> {
+  async borrow(address: Address, limits: Limits): Promise<Link> {
     const spare = this.#spare.get(address)?.pop();
-    return spare?.isSound ? spare : (await this.#connect(address, limits))[0];
+    return spare?.connection.isSound ? spare : (await this.#connect(address, limits))[0];
   }
 
-  giveBack(address: Address, connection: Connection): void {
-    if (this.closed || !connection.isSound) connection.retire();
-    else this.#spare.set(address, [...(this.#spare.get(address) ?? []), connection]);
+  giveBack(link: Link): void {
+    if (this.closed || !link.connection.isSound) link.connection.retire();
+    else this.#spare.set(link.address, [...(this.#spare.get(link.address) ?? []), link]);
   }
 
   /** Turns later calls away from a node that has failed. */
@@ -184,23 +252,24 @@ export class Nodes {
   /** Closes each connection once no call is using it. */
   close(): void {
     this.closed = true;
-    for (const connection of [...this.#shared.values(), ...[...this.#spare.values()].flat()]) connection.retire();
+    for (const link of [...this.#shared.values(), ...[...this.#spare.values()].flat()]) link.connection.retire();
   }
 
-  async #connect(address: Address, limits: Limits): Promise<[Connection, Greeting]> {
-    const connection = new Connection(address, this.#credentials);
+  async #connect(address: Address, limits: Limits, ...sections: string[]): Promise<[Link, Greeting]> {
+    const link = new Link(address, new Connection(address, this.#credentials, this.#names.lookup));
     try {
-      await connection.open(limits);
-      return [connection, await this.greet(address, connection, limits)];
+      await link.connection.open(limits);
+      return [link, await this.greet(link, limits, ...sections)];
     } catch (error) {
-      connection.retire();
+      link.connection.retire();
       throw error;
     }
   }
 
-  /** Asks a node about its cluster, and refuses any cluster but the client's. */
-  async greet(address: Address, connection: Connection, limits: Limits): Promise<Greeting> {
-    const info = String(await connection.ask(["INFO", "server"], limits));
+  /** Asks a node about its cluster, with any further sections of INFO. It refuses any cluster but the client's. */
+  async greet(link: Link, limits: Limits, ...sections: string[]): Promise<Greeting> {
+    const {address, connection} = link;
+    const info = String(await connection.ask(["INFO", "server", ...sections], limits));
     const clusterId = /larch_cluster_id:([0-9a-f]+)/.exec(info)?.[1];
     const idWindowMs = /larch_id_window_ms:(\d+)/.exec(info)?.[1];
     if (!clusterId || !idWindowMs) {
@@ -209,6 +278,8 @@ export class Nodes {
     if (this.#clusterId && clusterId !== this.#clusterId) {
       throw new OtherClusterError(`${address.text} is of cluster ${clusterId}, not ${this.#clusterId}`);
     }
-    return {clusterId, idWindowMs: Number(idWindowMs)};
+    const tick = /larch_tick:(\d+)/.exec(info)?.[1];
+    if (tick) link.hearTick(Number(tick));
+    return {clusterId, idWindowMs: Number(idWindowMs), nodes: /larch_nodes:(\S+)/.exec(info)?.[1]?.split(",") ?? []};
   }
 }

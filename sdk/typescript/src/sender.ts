@@ -2,13 +2,12 @@
 
 import {setTimeout as sleep} from "node:timers/promises";
 import type {Call} from "./calls.js";
-import type {Address, Connection, Limits, OnReplies} from "./connection.js";
+import type {Address, Limits, OnReplies} from "./connection.js";
 import {ClosedError, LarchError, NotAppliedError} from "./errors.js";
-import {describeFailure, type Nodes} from "./nodes.js";
+import type {Link} from "./links.js";
+import {describeFailure, MAX_PATIENCE_MS, type Nodes} from "./nodes.js";
 import {MAX_WORDS} from "./wire.js";
 
-// A sound node answers within 3.75 s, if only with TRYAGAIN or UNKNOWN. One that is silent for longer is frozen.
-const MAX_PATIENCE_MS = 4000;
 const FIRST_PAUSE_MS = 10;
 const LONGEST_PAUSE_MS = 500;
 // A retry needs a quarter longer than the refusal before it took, and some spare time: this, or a fifth of the timeout.
@@ -35,6 +34,14 @@ function withinWindow(calls: Call[], oldest: number): Call[] {
     call.giveUp(new NotAppliedError("half of the id window has passed, so it is not safe to repeat; read the count"));
   }
   return calls.filter(call => !call.ended);
+}
+
+/** Returns the date of the oldest copy that is in doubt, if any is. */
+function firstDate(calls: Call[], link: Link): number | undefined {
+  const dates = calls.flatMap(call => (
+    call.doubtedSince === undefined ? [] : [call.firstDate ?? link.tickAt(call.doubtedSince)]
+  ));
+  return dates.length === 0 ? undefined : dates.reduce((a, b) => Math.min(a, b));
 }
 
 /** The attempts of one command or batch, which share a deadline. */
@@ -69,15 +76,17 @@ export class Sender {
    */
   settleOne(call: Call, done: () => void, crashed: (bug: unknown) => void): void {
     const address = this.#nodes.preferred;
-    const connection = this.#waitMs ? undefined : this.#nodes.shared(address);
-    if (!connection) {
+    const link = this.#waitMs ? undefined : this.#nodes.shared(address);
+    if (!link) {
       this.settle([call]).then(done, crashed);
       return;
     }
     const sentAt = performance.now();
-    connection.send([call.command.words], this.#limits, (replies, failure) => {
+    const date = call.command.writes ? link.dateWrites(sentAt) : undefined;
+    this.#nodes.considerGoingHome();
+    link.connection.send([call.command.words], this.#limits, (replies, failure) => {
       try {
-        const refusal = this.#takeReplies([call], replies, sentAt);
+        const refusal = this.#takeReplies(link, [call], replies, sentAt, date);
         if (call.ended) {
           done();
           return;
@@ -132,28 +141,33 @@ export class Sender {
     }
     const isRetry = this.#address !== undefined;
     const address = (this.#address ??= nodes.preferred);
-    let own: Connection | undefined;
+    nodes.considerGoingHome();
+    let own: Link | undefined;
     try {
       if (this.#waitMs) own = await nodes.borrow(address, this.#limits);
-      const connection = own ?? nodes.shared(address) ?? (await nodes.openShared(address, this.#limits));
-      const refusal = await this.#sendAll(address, connection, calls);
+      const link = own ?? nodes.shared(address) ?? (await nodes.openShared(address, this.#limits));
+      const refusal = await this.#sendAll(link, calls);
       if (refusal) return this.#describe(address, refusal);
       if (isRetry) nodes.preferred = address;
       return undefined;
     } catch (failure) {
       return this.#describe(address, failure);
     } finally {
-      if (own) nodes.giveBack(address, own);
+      if (own) nodes.giveBack(own);
     }
   }
 
   /** Sends each call at most once, and returns why some have not ended, if so. */
-  async #sendAll(address: Address, connection: Connection, calls: Call[]): Promise<string | undefined> {
+  async #sendAll(link: Link, calls: Call[]): Promise<string | undefined> {
+    const {connection} = link;
     let idWindowMs = 0;
     if (calls.some(call => call.doubtedSince !== undefined)) {
       // The window is asked for afresh, since an operator can shorten it at any time.
-      ({idWindowMs} = await this.#nodes.greet(address, connection, this.#limits));
-      if (!idWindowMs) return "the node has yet to hear of the id window";
+      ({idWindowMs} = await this.#nodes.greet(link, this.#limits));
+      if (!idWindowMs) {
+        link.noteRefusal(performance.now());
+        return "the node has yet to hear of the id window";
+      }
     }
     const limits = {patienceMs: this.#limits.patienceMs + this.#waitMs, deadline: this.#limits.deadline};
     let refusal: string | undefined;
@@ -163,27 +177,33 @@ export class Sender {
       if (!connection.isSound) return refusal ?? "the connection was lost before it could be sent";
       if (idWindowMs) pipeline = withinWindow(pipeline, sentAt - idWindowMs / 2);
       if (pipeline.length === 0) continue;
+      const writes = pipeline.some(call => call.command.writes);
+      const date = writes ? link.dateWrites(sentAt, idWindowMs ? firstDate(pipeline, link) : undefined) : undefined;
       const [replies, failure] = await new Promise<Parameters<OnReplies>>(resolve => {
         connection.send(pipeline.map(call => call.command.words), limits, (...outcome) => { resolve(outcome); });
       });
-      refusal = this.#takeReplies(pipeline, replies, sentAt) ?? refusal;
+      refusal = this.#takeReplies(link, pipeline, replies, sentAt, date) ?? refusal;
       if (failure) throw failure;
     }
     return refusal;
   }
 
   /** Gives each call its reply, and doubts those that have none. Returns a reply that asks for another attempt. */
-  #takeReplies(calls: Call[], replies: unknown[], sentAt: number): string | undefined {
+  #takeReplies(
+    link: Link, calls: Call[], replies: unknown[], sentAt: number, date: number | undefined,
+  ): string | undefined {
     let refusal: string | undefined;
     calls.forEach((call, i) => {
       if (i >= replies.length) {
-        call.doubt(sentAt);
+        call.doubt(sentAt, date);
         return;
       }
-      call.takeReply(replies[i], sentAt);
+      call.takeReply(replies[i], sentAt, date);
       if (!call.ended) refusal = (replies[i] as Error).message.replaceAll("\t", " ");
     });
     if (refusal) this.#refusalTookMs = performance.now() - sentAt;
+    if (refusal && !calls.some(call => call.ended)) link.noteRefusal(sentAt);
+    else link.noteService();
     return refusal;
   }
 

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import {randomUUID} from "node:crypto";
+import {createRequire} from "node:module";
 import {test} from "node:test";
 import {runInNewContext} from "node:vm";
 import {Client, commands, InvalidError} from "larchkv";
@@ -71,4 +72,12 @@ test("a Buffer that changes after the call does not change the command", async (
   buffer.fill("x");
   await added;
   assert.equal((await larch.stockGet(key)).onHand, 1n);
+});
+
+test("a new connection builds no class of the library's, which would keep the event loop for long", async t => {
+  await larch.stockGet("k");
+  const library = createRequire(import.meta.resolve("larchkv"))("@redis/client/dist/lib/commander.js");
+  const builds = t.mock.method(library, "attachConfig");
+  await new Client(addresses.replace("127.0.0.1", "localhost")).stockGet("k");
+  assert.equal(builds.mock.callCount(), 0);
 });

@@ -1,6 +1,6 @@
 """The runtime of the blocking client. Its coroutines block, and never suspend."""
 
-import socket
+import functools
 import ssl
 import threading
 import time
@@ -10,7 +10,8 @@ from typing import Any, TypeVar, cast
 
 import redis.connection
 
-from ._io import FAILURES, RESET_ON_CLOSE, Address, connection_settings, skip_naming_the_library
+from ._io import Address, connection_settings, skip_naming_the_library
+from ._sockets import BoundedSocket
 
 T = TypeVar("T")
 
@@ -25,62 +26,59 @@ def finish(coroutine: Coroutine[Any, Any, T]) -> T:
 
 
 class _RedisConnection(redis.connection.Connection):
-    """Adds the caller's TLS context, which redis-py cannot be given, and keeps the socket for setting timeouts."""
+    """Takes a socket of ours, since redis-py can be given neither a TLS context nor a deadline."""
 
-    tls: ssl.SSLContext | None
-    socket: socket.socket
+    connect_socket: Callable[[], BoundedSocket]
 
     def _connect(self) -> Any:
-        self.socket = super()._connect()  # type: ignore[no-untyped-call]
-        self.socket.setsockopt(*RESET_ON_CLOSE)
-        if self.tls:
-            self.socket = self.tls.wrap_socket(self.socket, server_hostname=self.host)
-        return self.socket
+        return self.connect_socket()
 
 
 class BlockingConnection:
     """Implements `_io.Connection`."""
 
+    _socket: BoundedSocket
+
     def __init__(self, address: Address, tls: ssl.SSLContext | None, token: str | None) -> None:
         settings = connection_settings(address, token, redis.connection.DefaultParser)
         # Most of the methods of redis-py's connections have no annotations.
         self._redis: Any = _RedisConnection(**settings)  # type: ignore[no-untyped-call]
-        self._redis.tls = tls
+        self._address, self._tls = address, tls
         skip_naming_the_library(self._redis)
 
-    async def open(self, timeout: float) -> None:
-        self._redis.socket_timeout = self._redis.socket_connect_timeout = timeout
+    async def open(self, ip: str, deadline: float) -> None:
+        self._redis.connect_socket = functools.partial(_connect_socket, self._address, ip, self._tls, deadline)
         self._redis.connect()
+        self._socket = self._redis._sock
 
     def is_sound(self) -> bool:
-        try:
-            return not self._redis.can_read()
-        except FAILURES:
-            return False
+        return self._socket.is_quiet()
 
     async def exchange(
         self, commands: Sequence[Sequence[bytes]], replies: list[Any], patience: float, deadline: float
     ) -> None:
-        self._limit_wait(patience, deadline)
-        near_deadline = deadline - patience  # Until then, the system call that sets a timeout can be spared.
-        for piece in self._redis.pack_commands(commands):
-            if time.monotonic() > near_deadline:
-                self._limit_wait(patience, deadline)
-            self._redis.send_packed_command([piece])
+        self._socket.patience, self._socket.deadline = patience, deadline
+        self._redis.send_packed_command(self._redis.pack_commands(commands))
         for _ in commands:
-            if time.monotonic() > near_deadline:
-                self._limit_wait(patience, deadline)
             try:
                 replies.append(self._redis.read_response())
             except redis.ResponseError as reply:
                 replies.append(reply.with_traceback(None))
 
-    def _limit_wait(self, patience: float, deadline: float) -> None:
-        # A timeout of zero would make the socket non-blocking.
-        self._redis.socket.settimeout(max(min(patience, deadline - time.monotonic()), 1e-6))
-
     def abort(self) -> None:
         self._redis.disconnect()
+
+
+def _connect_socket(address: Address, ip: str, tls: ssl.SSLContext | None, deadline: float) -> BoundedSocket:
+    sock = BoundedSocket(ip, deadline)
+    try:
+        sock.connect(ip, address.port)
+        if tls:
+            sock.start_tls(tls, address.host)
+    except BaseException:
+        sock.close()
+        raise
+    return sock
 
 
 class BlockingSemaphore:
@@ -90,7 +88,7 @@ class BlockingSemaphore:
         self._semaphore = threading.Semaphore(places)
 
     async def acquire(self, timeout: float) -> bool:
-        return self._semaphore.acquire(timeout=timeout)
+        return self._semaphore.acquire(timeout=min(timeout, threading.TIMEOUT_MAX))
 
     def release(self) -> None:
         self._semaphore.release()
@@ -110,6 +108,12 @@ class BlockingRuntime:
 
     async def shield(self, job: Coroutine[Any, Any, T]) -> T:
         return await job
+
+    async def result(self, future: Future[T], timeout: float) -> T:
+        return future.result(timeout)
+
+    def spawn(self, job: Coroutine[Any, Any, None]) -> None:
+        threading.Thread(target=finish, args=(job,), name="larchkv", daemon=True).start()
 
     async def run_together(self, jobs: Sequence[Callable[[], Coroutine[Any, Any, bool]]], grace: float) -> None:
         running: list[Future[bool]] = [Future() for _ in jobs]

@@ -63,6 +63,7 @@ class _BaseClient:
             token: An access token, which needs `tls`.
             cluster_id: The id that `larch status` shows. Nodes of other clusters are then passed over.
             max_connections: How many calls can be under way at once. Others wait, within their timeouts.
+                Reads that wait for the feed are not counted, and have a connection each.
         """
         self._default_timeout = checked_timeout(timeout)
         self._nodes = Nodes(self._runtime, addresses, tls, token, cluster_id, max_connections)

@@ -8,6 +8,7 @@ import socket
 import ssl
 import struct
 from collections.abc import Callable, Coroutine, Sequence
+from concurrent.futures import Future
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 import redis
@@ -38,8 +39,8 @@ class Address(NamedTuple):
 class Connection(Protocol):
     """A connection to one node, for one caller at a time. It never reconnects, and never sends anything twice."""
 
-    async def open(self, timeout: float) -> None:
-        """Connects, and presents the token."""
+    async def open(self, ip: str, deadline: float) -> None:
+        """Connects to one of its host's addresses, and presents the token."""
 
     def is_sound(self) -> bool:
         """Reports whether an idle connection is still open, with nothing to read."""
@@ -49,7 +50,7 @@ class Connection(Protocol):
     ) -> None:
         """Sends commands, and appends each reply as it comes. An error reply is a `redis.ResponseError`.
 
-        It fails once the node has been silent for `patience` seconds, or at a deadline of `time.monotonic`.
+        It fails once no byte has come for `patience` seconds, or at a deadline of `time.monotonic`.
         """
 
     def abort(self) -> None:
@@ -80,6 +81,12 @@ class Runtime(Protocol):
 
     async def shield(self, job: Coroutine[Any, Any, T]) -> T:
         """Runs a job to its end, even if the caller is cancelled. The job must return its errors, not raise them."""
+
+    async def result(self, future: Future[T], timeout: float) -> T:
+        """Waits for a future that another thread is running, or raises `TimeoutError`."""
+
+    def spawn(self, job: Coroutine[Any, Any, None]) -> None:
+        """Runs a job in the background. The job must raise nothing."""
 
     async def run_together(self, jobs: Sequence[Callable[[], Coroutine[Any, Any, bool]]], grace: float) -> None:
         """Runs jobs concurrently until all have ended, or until `grace` seconds after the first has returned True."""

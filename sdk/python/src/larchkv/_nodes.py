@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import os
 import random
 import re
@@ -13,12 +14,19 @@ from urllib.parse import urlsplit
 
 import redis
 
-from ._io import FAILURES, Address, Connection, Runtime
-from ._wire import error_class
-from .errors import InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError
+from ._io import FAILURES, Address, Runtime
+from ._links import Link
+from ._names import Names
+from ._wire import error_class, text
+from .errors import ForbiddenError, InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError
 
 # Once most addresses have named their cluster, the others have this many seconds in which to contradict them.
 SURVEY_GRACE = 0.5
+# A sound node answers within 3.75 s, if only with TRYAGAIN or UNKNOWN. One that is silent for longer is frozen.
+MAX_PATIENCE = 4.0
+# A client that has left its home node looks so often, or up to twice as often, whether that serves again.
+HOME_CHECK_SECONDS = 10.0
+HOME_CHECK = [b"STOCK.STATUS", b"larchkv", b"home"]
 
 
 class Greeting(NamedTuple):
@@ -26,6 +34,7 @@ class Greeting(NamedTuple):
 
     cluster_id: int
     id_window: float
+    nodes: list[str]  # The HOST:PORT of each node's Redis port, be it dead or alive. Only a survey asks for them.
 
 
 def parse_addresses(addresses: str | Sequence[str]) -> list[Address]:
@@ -83,6 +92,9 @@ class Nodes:
         if max_connections < 1:
             raise InvalidError("max_connections must be at least 1")
         self.addresses = parse_addresses(addresses)
+        # The first is the client's home. So programs that have the same list spread over its nodes, and those that
+        # lose one node spread over the others.
+        random.shuffle(self.addresses)
         self.preferred = self.addresses[0]  # Where the next call begins.
         self.closed = False
         self.surveyed = False
@@ -90,10 +102,12 @@ class Nodes:
         self._runtime, self._tls, self._token, self._max_connections = runtime, tls, token, max_connections
         # For a node that has answered nothing since, when the first cancelled attempt through it began.
         self._silent_since: dict[Address, float] = {}
+        self._check_home_at: float | None = None
         self._begin_process()
 
     def _begin_process(self) -> None:
-        self._idle: dict[Address, list[Connection]] = {address: [] for address in self.addresses}
+        self._idle: dict[Address, list[Link]] = {address: [] for address in self.addresses}
+        self._names = Names(self._runtime)
         self._surveying = self._runtime.semaphore(1)
         self.in_use = self._runtime.semaphore(self._max_connections)  # A borrower holds a place in this.
         # This comes last, since another thread that sees it goes on to borrow a connection.
@@ -134,11 +148,11 @@ class Nodes:
         async def ask(address: Address) -> bool:
             """Reports whether most addresses have now answered."""
             try:
-                connection, answers[address] = await self._connect(address, patience, deadline)
+                link, answers[address] = await self._connect(address, patience, deadline, b"nodes")
             except LarchError as error:
                 answers[address] = error
                 return False
-            connection.abort()
+            link.connection.abort()
             return 2 * sum(isinstance(answer, Greeting) for answer in answers.copy().values()) > len(self.addresses)
 
         jobs = [functools.partial(ask, address) for address in self.addresses]
@@ -157,29 +171,77 @@ class Nodes:
             kinds = [type(problem) for problem in problems]
             kind = next((k for k in (UnauthenticatedError, NotAppliedError) if k in kinds), kinds[0])
             raise kind("; ".join(map(str, problems)))
-        self.preferred = random.choice(list(clusters))  # Programs that have the same list spread over its nodes.
+        if self._cluster_id is None:
+            self._check_majority({address: a for address, a in answers.items() if isinstance(a, Greeting)})
+        self.preferred = next(address for address in self.addresses if address in clusters)
         self._cluster_id = clusters[self.preferred]
         self.surveyed = True
 
-    async def borrow(self, address: Address, patience: float, deadline: float) -> Connection:
+    def _check_majority(self, greetings: dict[Address, Greeting]) -> None:
+        """Believes a cluster only if most addresses are its own: they say so, or it lists them among its nodes'.
+
+        So a lone survivor is believed, since it knows the dead, and a stranger is not.
+        """
+        listed = {node for greeting in greetings.values() for node in greeting.nodes}
+
+        def is_listed(address: Address) -> bool:
+            hosts = [address.host, *self._names.known(address.host)]
+            return any(str(Address(host, address.port)) in listed for host in hosts)
+
+        unknown = [str(a) for a in self.addresses if a not in greetings and not is_listed(a)]
+        if 2 * len(unknown) >= len(self.addresses):
+            address, greeting = next(iter(greetings.items()))
+            raise NotAppliedError(
+                f"{address} is of cluster {greeting.cluster_id:x}, which may be a stranger: it has no node at "
+                f"{', '.join(unknown)}, and none answers there; give cluster_id, or take those off the list"
+            )
+
+    def consider_going_home(self) -> None:
+        """Has a client that is away return, once its home serves. Restarts would otherwise sweep all clients together.
+
+        The check is made in the background, so that no call waits for a node that is still frozen or cut off.
+        """
+        if self.preferred == self.addresses[0]:
+            self._check_home_at = None
+        elif (due := self._check_home_at) is None or time.monotonic() >= due:
+            self._check_home_at = time.monotonic() + random.uniform(HOME_CHECK_SECONDS / 2, HOME_CHECK_SECONDS)
+            if due is not None:
+                self._runtime.spawn(self._check_home())
+
+    async def _check_home(self) -> None:
+        home, deadline = self.addresses[0], time.monotonic() + MAX_PATIENCE
+        replies: list[Any] = []
+        with contextlib.suppress(*FAILURES, LarchError):
+            link, _ = await self._connect(home, MAX_PATIENCE, deadline)
+            try:
+                await link.connection.exchange([HOME_CHECK], replies, MAX_PATIENCE, deadline)
+            finally:
+                link.connection.abort()
+            # A token with a prefix gets NOPERM. But then the node has just had a second node vouch for that token.
+            if not isinstance(replies[0], redis.ResponseError) or error_class(str(replies[0])) is ForbiddenError:
+                self.preferred = home
+
+    async def borrow(self, address: Address, patience: float, deadline: float) -> Link:
         """Returns a connection for the caller alone, who must give it back or abort it."""
-        for connection in self._take_idle(address):
-            if connection.is_sound():
-                return connection
-            connection.abort()
+        for link in self._take_idle(address):
+            if link.connection.is_sound():
+                return link
+            link.connection.abort()
         return (await self._connect(address, patience, deadline))[0]
 
-    def _take_idle(self, address: Address) -> Iterator[Connection]:
+    def _take_idle(self, address: Address) -> Iterator[Link]:
         with contextlib.suppress(IndexError):  # Another thread may take the last one at any moment.
             while True:
                 yield self._idle[address].pop()
 
-    def give_back(self, address: Address, connection: Connection) -> None:
-        """Keeps a connection on which nothing is unanswered."""
-        self._silent_since.pop(address, None)
-        self._idle[address].append(connection)
+    def give_back(self, link: Link) -> None:
+        """Takes a connection on which nothing is unanswered."""
+        self._silent_since.pop(link.address, None)
+        self._idle[link.address].append(link)
         if self.closed:
-            self._drop_idle(address)
+            self._drop_idle(link.address)
+        elif (refusing_since := link.long_refusal()) is not None:
+            self._drop_idle(link.address, unless_served_after=refusing_since)  # They may all lead to the same node.
 
     def note_cancelled(self, address: Address, begun_at: float, patience: float) -> None:
         """Adds up the silence of cancelled attempts, each of which may be too short to show that a node is frozen."""
@@ -199,25 +261,45 @@ class Nodes:
         for address in self.addresses:
             self._drop_idle(address)
 
-    def _drop_idle(self, address: Address) -> None:
-        for connection in self._take_idle(address):
-            connection.abort()
+    def _drop_idle(self, address: Address, unless_served_after: float = math.inf) -> None:
+        for link in list(self._take_idle(address)):
+            if link.served_at > unless_served_after:
+                self._idle[address].append(link)
+            else:
+                link.connection.abort()
 
-    async def _connect(self, address: Address, patience: float, deadline: float) -> tuple[Connection, Greeting]:
-        connection = self._runtime.connection(address, self._tls, self._token)
+    async def _connect(
+        self, address: Address, patience: float, deadline: float, *sections: bytes
+    ) -> tuple[Link, Greeting]:
         try:
-            await connection.open(max(min(patience, deadline - time.monotonic()), 1e-6))
-            return connection, await self.greet(address, connection, patience, deadline)
-        except BaseException as failure:
-            connection.abort()
-            if isinstance(failure, FAILURES):
-                raise describe_failure(address, failure) from failure
-            raise
+            link = await self._open(address, min(time.monotonic() + patience, deadline))
+            try:
+                return link, await self.greet(link, patience, deadline, *sections)
+            except BaseException:
+                link.connection.abort()
+                raise
+        except FAILURES as failure:
+            raise describe_failure(address, failure) from failure
 
-    async def greet(self, address: Address, connection: Connection, patience: float, deadline: float) -> Greeting:
-        """Asks a node about its cluster, and refuses any cluster but the client's."""
+    async def _open(self, address: Address, deadline: float) -> Link:
+        """Connects to the first of a host's IP addresses that will have it."""
+        ips = await self._names.look_up(address.host, deadline - time.monotonic())
+        while True:
+            connection = self._runtime.connection(address, self._tls, self._token)
+            try:
+                await connection.open(ips.pop(), deadline)
+                return Link(address, connection)
+            except BaseException as failure:
+                connection.abort()
+                untrusted = isinstance(failure.__context__, ssl.SSLCertVerificationError)
+                if not ips or untrusted or not isinstance(failure, redis.ConnectionError):
+                    raise
+
+    async def greet(self, link: Link, patience: float, deadline: float, *sections: bytes) -> Greeting:
+        """Asks a node about its cluster, with any further sections of INFO. It refuses any cluster but the client's."""
+        address = link.address
         replies: list[Any] = []
-        await connection.exchange([[b"INFO", b"server"]], replies, patience, deadline)
+        await link.connection.exchange([[b"INFO", b"server", *sections]], replies, patience, deadline)
         if isinstance(replies[0], redis.ResponseError):
             raise replies[0]
         info = replies[0] if isinstance(replies[0], bytes) else b""
@@ -225,7 +307,10 @@ class Nodes:
         id_window_ms = re.search(rb"larch_id_window_ms:(\d+)", info)
         if not cluster_id or not id_window_ms:
             raise OtherClusterError(f"{address} names no cluster: it is not a Larch node, or needs an upgrade")
-        greeting = Greeting(int(cluster_id[1], 16), int(id_window_ms[1]) / 1000)
+        if tick := re.search(rb"larch_tick:(\d+)", info):
+            link.hear_tick(int(tick[1]))
+        nodes = re.search(r"larch_nodes:(\S+)", text(info))
+        greeting = Greeting(int(cluster_id[1], 16), int(id_window_ms[1]) / 1000, nodes[1].split(",") if nodes else [])
         if self._cluster_id not in (None, greeting.cluster_id):
             raise OtherClusterError(f"{address} is of cluster {greeting.cluster_id:x}, not {self._cluster_id:x}")
         return greeting

@@ -2,19 +2,19 @@
 
 import math
 import random
+import sys
 import time
 from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ._batches import waves
 from ._calls import Call
-from ._io import FAILURES, Address, Connection, Runtime
-from ._nodes import Nodes, describe_failure
+from ._io import FAILURES, Address, Runtime
+from ._links import Link
+from ._nodes import MAX_PATIENCE, Nodes, describe_failure
 from ._wire import MAX_WORDS, Command
 from .errors import ClosedError, InvalidError, LarchError, NotAppliedError, OutcomeUnknownError
 
-# A sound node answers within 3.75 s, if only with TRYAGAIN or UNKNOWN. One that is silent for longer is frozen.
-MAX_PATIENCE = 4.0
 FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5
 # A retry needs a quarter longer than the refusal before it took, and some spare time: this, or a fifth of the timeout.
 MAX_SPARE_TIME = 0.5
@@ -24,7 +24,7 @@ def checked_timeout(timeout: float) -> float:
     """Refuses a timeout that is not a positive number of seconds."""
     if not isinstance(timeout, int | float) or not 0 < timeout < math.inf:
         raise InvalidError(f"the timeout must be a positive number of seconds, not {timeout!r}")
-    return timeout
+    return min(timeout, sys.maxsize)  # A larger int might not fit in a float.
 
 
 async def send_one(runtime: Runtime, nodes: Nodes, command: Command[Any], timeout: float) -> Any:
@@ -120,7 +120,8 @@ class Sender:
         nodes, in_use = self._nodes, self._nodes.in_use
         if not nodes.surveyed and not nodes.closed:
             await nodes.survey(self._patience, self._deadline)
-        if not await in_use.acquire(self._deadline - time.monotonic()):
+        # A read that waits for the feed takes no place, or idle feeds would keep all other calls waiting.
+        if not self._wait and not await in_use.acquire(self._deadline - time.monotonic()):
             raise NotAppliedError("all of max_connections stayed in use")
         is_retry = self._address is not None
         address = self._address = self._address or nodes.preferred
@@ -128,13 +129,14 @@ class Sender:
         try:
             if nodes.closed:
                 raise ClosedError("the client is closed")
-            connection = await nodes.borrow(address, self._patience, self._deadline)
+            nodes.consider_going_home()
+            link = await nodes.borrow(address, self._patience, self._deadline)
             try:
-                refusal = await self._send_all(address, connection, calls)
+                refusal = await self._send_all(link, calls)
             except BaseException:  # That includes a cancellation, after which a reply may still come.
-                connection.abort()
+                link.connection.abort()
                 raise
-            nodes.give_back(address, connection)
+            nodes.give_back(link)
         except (*FAILURES, LarchError) as failure:
             if time.monotonic() < self._deadline:  # A timeout that merely ran out is no fault of the node's.
                 nodes.note_failure(address)
@@ -143,19 +145,21 @@ class Sender:
             nodes.note_cancelled(address, begun_at, self._patience + self._wait)
             raise
         finally:
-            in_use.release()
+            if not self._wait:
+                in_use.release()
         if refusal:
             raise NotAppliedError(f"{address}: {refusal}")
         if is_retry:
             nodes.preferred = address
 
-    async def _send_all(self, address: Address, connection: Connection, calls: list[Call]) -> str | None:
+    async def _send_all(self, link: Link, calls: list[Call]) -> str | None:
         """Sends each call at most once, and returns why some have not ended, if so."""
         id_window = 0.0
         if any(call.doubted_since is not None for call in calls):
             # The window is asked for afresh, since an operator can shorten it at any time.
-            id_window = (await self._nodes.greet(address, connection, self._patience, self._deadline)).id_window
+            id_window = (await self._nodes.greet(link, self._patience, self._deadline)).id_window
             if not id_window:
+                link.note_refusal(time.monotonic())
                 return "the node has yet to hear of the id window"
         refusal = None
         for pipeline in _pipelines(calls):
@@ -164,20 +168,40 @@ class Sender:
                 return refusal or "the timeout passed before it could be sent"
             if id_window:
                 pipeline = _within_window(pipeline, sent_at - id_window / 2)
-            replies: list[Any] = []
-            try:
-                words = [call.command.words for call in pipeline]
-                await connection.exchange(words, replies, self._patience + self._wait, self._deadline)
-            finally:
-                for call, reply in zip(pipeline, replies, strict=False):
-                    call.take_reply(reply, sent_at)
-                    if not call.ended:
-                        refusal = str(reply).replace("\t", " ")
-                for call in pipeline[len(replies) :]:
-                    call.doubt(sent_at)
-            if refusal:
-                self._refusal_took = time.monotonic() - sent_at
+            if pipeline:
+                refusal = await self._send(link, pipeline, sent_at) or refusal
         return refusal
+
+    async def _send(self, link: Link, calls: list[Call], sent_at: float) -> str | None:
+        """Sends one pipeline, and returns a reply that asks for another attempt, if any does."""
+        words, patience = [call.command.words for call in calls], self._patience + self._wait
+        replies: list[Any] = []
+        refusal = None
+        try:
+            if any(call.command.writes for call in calls):
+                await link.exchange_writes(words, _first_date(calls, link), replies, patience, self._deadline)
+            else:
+                await link.connection.exchange(words, replies, patience, self._deadline)
+        finally:
+            for call, reply in zip(calls, replies, strict=False):
+                call.take_reply(reply, sent_at, link.date)
+                if not call.ended:
+                    refusal = str(reply).replace("\t", " ")
+            for call in calls[len(replies) :]:
+                call.doubt(sent_at, link.date)
+        if refusal:
+            self._refusal_took = time.monotonic() - sent_at
+        if refusal and not any(call.ended for call in calls):
+            link.note_refusal(sent_at)
+        else:
+            link.note_service(sent_at)
+        return refusal
+
+
+def _first_date(calls: list[Call], link: Link) -> int | None:
+    """Returns the date of the oldest copy that is in doubt, if any is."""
+    dates = [call.first_date or link.tick_at(call.doubted_since) for call in calls if call.doubted_since is not None]
+    return min(dates, default=None)
 
 
 def _within_window(calls: list[Call], oldest: float) -> list[Call]:

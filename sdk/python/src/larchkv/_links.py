@@ -1,0 +1,75 @@
+"""A connection, with what it has learnt of its node."""
+
+import math
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from ._io import Address, Connection
+
+# Writes share a date for this long, which spares a busy connection most of the commands that give one.
+DATE_LASTS_SECONDS = 0.1
+# A node that has refused everything for this long may be cut off, and a new connection may reach another.
+LONGEST_REFUSAL_SECONDS = 1.0
+
+
+class Link:
+    """Dates each write by the cluster's ticks, which count milliseconds, with CLIENT SENTAT.
+
+    The node refuses a write whose date is so old that another copy may have been applied and forgotten. So none counts
+    twice, though a proxy delivers it late, or this machine sleeps, or the id window changes. If our clock has stood
+    still, the date is only too early.
+    """
+
+    def __init__(self, address: Address, connection: Connection) -> None:
+        self.address, self.connection = address, connection
+        self.date: int | None = None  # That of the latest writes. It is None if the node's release has no dates.
+        self.served_at = self._date_lasts_until = -math.inf
+        self._tick: int | None = None
+        self._tick_heard_at = 0.0
+        self._refusing_since: float | None = None
+
+    def hear_tick(self, tick: int) -> None:
+        """Takes a tick that the node has just told."""
+        self._tick, self._tick_heard_at = tick, time.monotonic()
+
+    def tick_at(self, moment: float) -> int:
+        """Estimates the tick at a time of `time.monotonic`."""
+        return max((self._tick or 0) + int(1000 * (moment - self._tick_heard_at)), 1)
+
+    async def exchange_writes(
+        self,
+        commands: Sequence[Sequence[bytes]],
+        first_date: int | None,
+        replies: list[Any],
+        patience: float,
+        deadline: float,
+    ) -> None:
+        """Is `Connection.exchange` for commands among which are writes. Repeats bring the date of their first copy."""
+        now = time.monotonic()
+        if self._tick is None or (not first_date and now < self._date_lasts_until):
+            return await self.connection.exchange(commands, replies, patience, deadline)
+        self.date, self._date_lasts_until = first_date or self.tick_at(now), -math.inf
+        dating = [b"CLIENT", b"SENTAT", b"%d" % self.date]
+        try:
+            await self.connection.exchange([dating, *commands], replies, patience, deadline)
+        finally:
+            tick = replies.pop(0) if replies else None
+        if isinstance(tick, int):
+            self.hear_tick(tick)
+            if not first_date:
+                self._date_lasts_until = now + DATE_LASTS_SECONDS
+
+    def note_service(self, sent_at: float) -> None:
+        """Follows an exchange in which some call got its answer."""
+        self.served_at, self._refusing_since = sent_at, None
+
+    def note_refusal(self, sent_at: float) -> None:
+        """Follows an exchange in which no call did."""
+        self._refusing_since = self._refusing_since or sent_at
+        self._date_lasts_until = -math.inf  # The date may have been the reason.
+
+    def long_refusal(self) -> float | None:
+        """Returns since when the connection has only refused, if it should be given up for that."""
+        since = self._refusing_since
+        return since if since is not None and time.monotonic() - since >= LONGEST_REFUSAL_SECONDS else None

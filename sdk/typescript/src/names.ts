@@ -1,0 +1,44 @@
+/** Looks names up. */
+
+import dns, {type LookupAddress} from "node:dns";
+import type {LookupFunction} from "node:net";
+
+/** Returns the items in random order. */
+export function shuffled<T>(items: readonly T[]): T[] {
+  return items.map(item => ({item, rank: Math.random()})).sort((a, b) => a.rank - b.rank).map(({item}) => item);
+}
+
+/** A lookup cannot be interrupted, and keeps one of Node's few threads. So callers that want the same name share it. */
+export class Names {
+  readonly #underWay = new Map<string, Promise<LookupAddress[]>>();
+  readonly #found = new Map<string, LookupAddress[]>();
+
+  /** Gives a socket its host's IP addresses in random order, so that a retry may reach another of the host's nodes. */
+  readonly lookup: LookupFunction = (host, options, done) => {
+    this.#lookUp(host).then(found => {
+      const all = shuffled(found);
+      if (options.all || !all[0]) done(null, all);
+      else done(null, all[0].address, all[0].family);
+    }, (error: unknown) => { done(error as Error, []); });
+  };
+
+  /** Returns what the latest lookup of a host has found. */
+  known(host: string): string[] {
+    return this.#found.get(host)?.map(({address}) => address) ?? [];
+  }
+
+  #lookUp(host: string): Promise<LookupAddress[]> {
+    const lookup = this.#underWay.get(host) ?? new Promise<LookupAddress[]>((resolve, reject) => {
+      dns.lookup(host, {all: true}, (error, found) => {
+        if (error) {
+          reject(error);
+          return;
+        }
+        this.#found.set(host, found);
+        resolve(found);
+      });
+    }).finally(() => this.#underWay.delete(host));
+    this.#underWay.set(host, lookup);
+    return lookup;
+  }
+}
