@@ -181,6 +181,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [The Redis port refuses plain counters, and no longer guesses at libraries](the-redis-port-stops-guessing.md) | We took a full socket for a jam, though the pipeline was still being served. |
 | [An import creates no key unasked, and never goes on across a loss](import-is-told-or-refuses.md) | We expected the nodes' second scan to be the cost of the check. More of it was in the importer. |
 | [The Python and TypeScript packages own their retries, and send a batch in waves](client-packages.md) | We thought that only `TRYAGAIN` could hide an earlier copy that may have been applied. |
+| [The packages date their writes, and the node judges the date](dated-writes.md) | We thought that a second clock would do. |
 | [One slow log has the commands of every API, and a flood of them is thinned](slow-log.md) | We took the token's name from the call, which a host clears. |
 
 ## The cluster

@@ -11,7 +11,7 @@ Each fault below came from reading the code, and then writing a program aimed at
 
 **Fix.** Such a connection is reset. Python sets `SO_LINGER` to zero when it connects, because redis-py closes a socket by itself after a timeout. node-redis does not show its socket,
 and Node cannot reset a TLS socket. So TypeScript takes a plain socket from the diagnostics channel `net.client.socket`, and lays TLS over a socket of its own.
-A proxy that has already taken the command can still deliver it late. So can a socket that a forked child has inherited and not yet dropped.
+A proxy that has already taken the command can still deliver it late. So can a socket that a forked child has inherited and not yet dropped. [Dates](../dated-writes.md) later made such a copy harmless.
 
 **Test.** `TestAnAbandonedConnectionDeliversNothingMore`.
 

@@ -13,6 +13,8 @@ A refused commit stays refused, so sending both again held the stock and sold no
 | Let `NOHOLD` bind nothing | A repeat could then sell a cart whose caller had been told that it was not sold. |
 | **Remember the refused carts' names until the connection runs out of input** | **Chosen.** It costs nothing outside an overload, and needs no timer. |
 
-**What remains.** A commit that arrives after its reserve's refusal has been sent still goes ahead, as it always did. The port cannot know what the client had read by then, so the manual says to await the reserve's reply.
+**The rest, mended later.** A commit that arrived after its reserve's refusal still went ahead, and so did one whose reserve had got `TRYAGAIN` for another reason than an overload.
+The port cannot know what the client had read by then. So a connection now remembers the versions of its last 512 to 1,024 refused reserves, whatever refused them, and answers the next commit or sale of each `TRYAGAIN`.
+A repeat of the reserve on that connection ends the note. A client that has repeated it elsewhere pays one retry. Releases, extensions and the commits of earlier versions are no longer held back.
 
-**Test.** `TestACommitThatWasSentBehindItsRefusedReserveIsRefusedToo`.
+**Tests.** `TestACommitThatWasSentBehindItsRefusedReserveIsRefusedToo` and `TestACommitThatComesAfterItsReserveWasRefusedIsRefusedOnce`.

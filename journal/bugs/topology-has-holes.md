@@ -17,4 +17,5 @@ In either case the last page is now refused with `TRYAGAIN`. The Go client is ex
 Publishing both halves in one record would have needed a new format, and keeping the parent's record would have shown overlapping ranges.
 The tests are `TestASplitThatIsHalfPublishedLeavesNoGap` and `TestALastPageThatLacksRangesWithoutAVersionHasGaps`.
 
-**Not covered.** A caller that takes the pages of one series from different nodes gets an empty last page from a node that is behind it.
+**Pages from different nodes.** A node that was behind a series gave an empty last page. It now answers `TRYAGAIN`, unless the caller is the Go client or is of a later generation.
+The test is `TestANodeThatIsBehindDoesNotEndASeriesOfTopologysPages`.

@@ -21,5 +21,5 @@ A node that hears nobody refuses tokens at once, and not after five seconds.
 
 **Thought through, and dropped.** Having followers refuse the append. The entry is by then in the leader's log, and if that is the only log that can win an election, it must be committed in the end.
 
-**What is left.** Until it hears the news, and for five seconds at most, the sleeper still gives answers that hold no data. On a connection that was already open those are `PING`, `INFO` and the like, redirects and refusals;
-on a new one, gRPC's reflection. Two ways in which the second node could have forgotten the revocation were mended later: [an old disk](old-disk-vouches.md) and [a full one](full-disk-forgets-revocation.md).
+**What is left.** Until it hears the news, and for five seconds at most, the sleeper still gives answers that hold no data. On a connection that was already open those are redirects, refusals and fixed texts.
+`PING`, `ECHO`, `INFO` and gRPC's reflection were among them, and now wait for a second node too, which costs a caller with a token a round trip (`TestANodeAnswersNoPingOnItsOwnWordForAToken`). Two ways in which the second node could have forgotten the revocation were mended later: [an old disk](old-disk-vouches.md) and [a full one](full-disk-forgets-revocation.md).

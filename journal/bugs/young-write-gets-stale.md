@@ -1,6 +1,6 @@
 # A node that has stood still for an id window can answer a young write with `STALE`
 
-**Open.** It is the price of [the fix for a late `TRYAGAIN`](late-tryagain-invites-double.md). No count is wrong, but the caller is told not to retry a write that it could have retried.
+**Narrowed, and open for a full socket and for several segments.** It is the price of [the fix for a late `TRYAGAIN`](late-tryagain-invites-double.md). No count is wrong, but the caller is told not to retry a write that it could have retried.
 
 **Found by** the recorder's fault `sleep-through-long-outage`, with a window of 10 s. An independent review traced it, and found that `long-pause` shows it too.
 
@@ -8,7 +8,7 @@
 which it did not: 2 in one run, and 56 in a run of three pauses. That run had 89 such Redis writes too, which were not traced one by one.
 A connection that is made before the woken node has emptied its accept queue counts as having waited since the pause began.
 
-**Cause.** When a gate freezes with over 16 KiB unread, all later bytes of its connection count as having come when the pause began (`Gate.blocked`). The recorder has one gRPC connection to each node.
+**Cause.** When a gate freezes with a socket that may have been full, all later bytes of its connection count as having come when the pause began (`Gate.blocked`). The recorder has one gRPC connection to each node.
 A build that logged its sightings found 205 to 241 KB in that socket on waking. In the one pause that `ss` watched, the socket was indeed full: its memory was over its limit, it advertised no window, and it had dropped 20 packets.
 The connection stays open for about a second more, so that it can be drained.
 
@@ -20,14 +20,27 @@ The connection stays open for about a second more, so that it can be drained.
 
 In the second, `TRYAGAIN` would invite a retry whose first copy may have been applied and forgotten. So both get `STALE`.
 
-**What was weighed.** None of these was built.
+**What was mended.** An independent review sent two writes together, 0.1 s before the node woke, and the first got `STALE`. The node now asks its kernel three more things.
+
+| It asks | Which spares |
+|---|---|
+| How many TCP segments have come. Reads that empty the socket, and a recount at each pulse, say how many of them are old. | All writes of a lone segment, with TLS and gRPC too, since the kernel dates it. |
+| When a connection was made, as it is accepted | Connections that were made late in the pause, or just after it. |
+| How much room the socket had, before anything is read from it | Later writes, if it was under half full. |
+
+That costs a system call for each new connection, and one each 200 ms for each that is being read.
+
+Two or more segments have twin histories too. In one, a command comes as the pause begins, and another as it ends. In the other, both come as it ends. The kernel joins their buffers,
+and keeps only the later time, so `SO_TIMESTAMP` should not help. That is from our knowledge of its source, and was not tried.
+
+**What was weighed for a full socket.**
 
 | Option | Why not |
 |---|---|
 | End the doubt once the socket has been empty for a while | A sender that has met a closed window or a loss backs off for up to two minutes, and the connection is closed by then. |
 | Close the connection at once | A library then sends what it had kept on a new connection, where it looks new and can count twice. |
 | End the doubt when an HTTP/2 ping comes back | That shows only that the sender's kernel has nothing older. Its library or a proxy may, and Redis has no such ping. |
-| Ask the kernel whether the window had closed, and not guess from 16 KiB | This would spare some Redis connections: four had 18 to 21 KB waiting and about 105 KB of window left. It would not spare a full socket. Old kernels do not say, and a reader that wakes before the pulse has reopened the window before anyone looks. A wrong "not full" counts a write twice, and a wrong "full" costs a look-up. |
+| Ask the kernel whether the window had closed | That is now done, and does not spare a full socket. |
 
 **Tests.** `TestAYoungWriteBehindTheBacklogOfAPauseInvitesARetry` is expected to fail. Its twin is `TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale`.
 The recorder [excuses such an answer](../../audit/promises/pauses.go) only from the Redis port or gRPC of a node whose pause began a window earlier, and only until that node has answered a new write

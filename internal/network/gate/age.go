@@ -36,6 +36,25 @@ const (
 	maxSightings = 16
 )
 
+// BeforeRead precedes a read of the socket, which would hide whether that has been full.
+func (g *Gate) BeforeRead() {
+	if g == nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.sightIfWoken()
+	g.reading = true
+}
+
+// sightIfWoken is for a reader, which may wake from a pause before the pulse does.
+func (g *Gate) sightIfWoken() (now time.Duration) {
+	if now = g.from.now(); now-g.attendedAt > standstill && g.socket != nil {
+		g.socket.Control(g.sight)
+	}
+	return now
+}
+
 // Arrival returns that of the commands that were last read.
 func (g *Gate) Arrival() Arrival {
 	if g == nil {
@@ -43,10 +62,8 @@ func (g *Gate) Arrival() Arrival {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now := g.from.now()
-	if wokeBeforePulse := now-g.attendedAt > standstill; wokeBeforePulse && g.socket != nil {
-		g.socket.Control(g.sight)
-	}
+	now := g.sightIfWoken()
+	g.reading = false
 	switch g.forgetSightings(); {
 	case g.blocked != nil:
 		return *g.blocked
@@ -94,7 +111,9 @@ func (g *Gate) sight(fd uintptr) {
 	default:
 		g.addSighting(came.Bytes, earlier)
 	}
-	if g.blocked == nil && came.Bytes > max(sighted, g.readBefore+fewBytes) && g.gate.Frozen(now) {
+	// A socket that nobody has read since a pause, and that is not even half full, has kept no sender waiting.
+	hadRoom := now-attendedAt > standstill && !g.reading && came.RoomBytes > came.Bytes-g.read
+	if g.blocked == nil && !hadRoom && came.Bytes > max(sighted, g.readBefore+fewBytes) && g.gate.Frozen(now) {
 		g.blocked = &Arrival{earlier.since, earlier.since}
 	}
 }

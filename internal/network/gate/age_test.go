@@ -3,6 +3,7 @@ package gate
 import (
 	"errors"
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -188,41 +189,102 @@ func TestAWriteThatWaitedOutAPauseIsStaleThoughItIsReadWithAFreshOne(t *testing.
 	}
 }
 
-func TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale(t *testing.T) {
+// verdictBehindBacklog pauses a node whose socket has a backlog, and judges a write that comes once that has been read.
+func verdictBehindBacklog(t *testing.T, makeBacklog func(p port, client, server net.Conn) (bytes int)) command.Status {
 	p := newPort(t)
 	p.tick(1)
 	client, server := p.dial(), p.accept()
-	for i, bytes := range []int{2 * fewBytes, 1} {
-		if p.send(client, server, bytes); i == 0 {
-			p.pass(25 * time.Hour)
-			p.pulse()
-		}
-		_, err := io.ReadFull(server, make([]byte, bytes))
-		must(t, err)
-	}
-	if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival().OfLastByte()); got != command.Stale {
-		t.Errorf("the verdict is %v", got)
-	}
-}
-
-// The node sees the same bytes here as in the test above, but the last one is sent only after it has woken.
-func TestAYoungWriteBehindTheBacklogOfAPauseInvitesARetry(t *testing.T) {
-	p := newPort(t)
-	p.tick(1)
-	client, server := p.dial(), p.accept()
-	p.send(client, server, 2*fewBytes)
+	backlog := make([]byte, makeBacklog(p, client, server))
 	p.pass(25 * time.Hour)
-	p.pulse()
-	_, err := io.ReadFull(server, make([]byte, 2*fewBytes))
+	_, err := io.ReadFull(server, backlog)
 	must(t, err)
 	p.pass(ticks.PulsePeriod)
 	p.pulse()
 	p.send(client, server, 1)
 	_, err = io.ReadFull(server, make([]byte, 1))
 	must(t, err)
+	return Of(server).Verdict(command.Unavailable, Of(server).Arrival().OfLastByte())
+}
+
+// fillSocket returns once the server's socket is full, and the client's too.
+func fillSocket(p port, client, server net.Conn) (bytes int) {
+	for isStuck := false; !isStuck || rawconn.Unread(server) <= fewBytes || roomOf(server) > fewBytes; {
+		client.SetWriteDeadline(time.Now().Add(10 * time.Millisecond))
+		n, err := client.Write(make([]byte, fewBytes))
+		bytes, isStuck = bytes+n, err != nil
+	}
+	must(p.t, client.SetWriteDeadline(time.Time{}))
+	return bytes
+}
+
+func roomOf(server net.Conn) (bytes uint64) {
+	Of(server).socket.Control(func(fd uintptr) { bytes = rawconn.InputAt(fd, 0).RoomBytes })
+	return bytes
+}
+
+func needsKernelsWord(t *testing.T) {
+	p := newPort(t)
+	if p.dial(); roomOf(p.accept()) == 0 {
+		t.Skip("this kernel does not say how much room a socket has")
+	}
+}
+
+func TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale(t *testing.T) {
+	if got := verdictBehindBacklog(t, fillSocket); got != command.Stale {
+		t.Errorf("the verdict is %v", got)
+	}
+}
+
+// The node sees the same bytes here as in the test above, but the last one is sent only after it has woken.
+func TestAYoungWriteBehindTheBacklogOfAPauseInvitesARetry(t *testing.T) {
 	var shown error
-	if Of(server).Verdict(command.Unavailable, Of(server).Arrival().OfLastByte()) == command.Stale {
+	if verdictBehindBacklog(t, fillSocket) == command.Stale {
 		shown = errors.New("a write that had just been sent is stale")
 	}
 	knownissue.Expect(t, "young-write-gets-stale", shown)
+}
+
+func TestAYoungWriteBehindABacklogThatLeftRoomInvitesARetry(t *testing.T) {
+	needsKernelsWord(t)
+	got := verdictBehindBacklog(t, func(p port, client, server net.Conn) int {
+		p.send(client, server, fewBytes)
+		_, err := client.Write(make([]byte, 1000))
+		for must(t, err); rawconn.Unread(server) < fewBytes+1000; {
+			time.Sleep(time.Millisecond)
+		}
+		return fewBytes + 1000
+	})
+	if got != command.Unavailable {
+		t.Errorf("the verdict is %v", got)
+	}
+}
+
+func TestWritesOnAConnectionThatWasMadeAsAPauseEndedInviteARetry(t *testing.T) {
+	needsKernelsWord(t)
+	p := newPort(t)
+	p.tick(1)
+	p.pass(25 * time.Hour)
+	client := p.dial()
+	for range 2 {
+		_, err := client.Write([]byte{0})
+		must(t, err)
+	}
+	server := p.accept()
+	_, err := io.ReadFull(server, make([]byte, 2))
+	must(t, err)
+	if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival()); got != command.Unavailable {
+		t.Errorf("the verdict is %v", got)
+	}
+}
+
+func TestAConnectionThatAwaitedAcceptIsAsOldAsItsHandshake(t *testing.T) {
+	const wait = 100 * time.Millisecond
+	p := newPort(t)
+	client := p.dial()
+	time.Sleep(wait)
+	_, err := client.Write([]byte{0})
+	must(t, err)
+	if age, known := rawconn.AgeAtAccept(p.accept()); known && age < wait {
+		t.Errorf("after %v, it is said to be %v old", wait, age)
+	}
 }

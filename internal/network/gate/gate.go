@@ -49,6 +49,8 @@ type Gate struct {
 	// A count that is too low only makes bytes look older.
 	segments, segmentsBefore uint32
 	recount                  bool // there has been a read since segments was last exact
+	// reading is set from BeforeRead until Arrival. A read may then have reopened a receive window that was closed.
+	reading bool
 }
 
 // Of returns the Gate of a Listener's connection, which may be under a wrapper that has NetConn. Any other has none.
@@ -76,11 +78,15 @@ func (g *Gate) Watch(socket syscall.RawConn) {
 
 // NoteRead follows a read of the socket. emptied says that the read took all that the socket had.
 func (g *Gate) NoteRead(bytes int, emptied bool) {
-	if g == nil || bytes <= 0 {
+	if g == nil {
 		return
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if bytes <= 0 {
+		g.reading = false
+		return
+	}
 	g.gate.NoteRead(bytes)
 	g.readBefore, g.read = g.read, g.read+uint64(bytes)
 	g.segmentsBefore, g.recount = g.segments, true

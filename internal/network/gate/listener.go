@@ -133,6 +133,10 @@ func (l *Listener) adopt(socket *net.TCPConn, gate ticks.Gate) *conn {
 	_, inSpell := l.keptOut.spells[host]
 	madeAfter := l.queueEmptyAt
 	l.mu.Unlock()
+	now := l.now() // first, so that a pause here only makes the connection look older
+	if age, known := rawconn.AgeAtAccept(socket); known {
+		madeAfter = max(madeAfter, now-age)
+	}
 	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, host: host, gate: gate, attendedAt: madeAfter}}
 	c.gate.cameInSpell.Store(inSpell)
 	if raw, err := socket.SyscallConn(); err == nil {
@@ -161,6 +165,7 @@ func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallC
 
 // Read implements net.Conn.
 func (c *conn) Read(b []byte) (int, error) {
+	c.gate.BeforeRead()
 	n, err := c.Conn.Read(b)
 	c.gate.NoteRead(n, n < min(len(b), rawconn.MaxCallBytes))
 	return n, err

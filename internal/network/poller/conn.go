@@ -120,6 +120,7 @@ func (c *Conn) receive(b []byte) (int, error) {
 	b = b[:min(len(b), rawconn.MaxCallBytes)]
 	now := time.Now()
 	c.age.before(now, c.opened.Add(time.Duration(c.noticed.Load())), func() int { return rawconn.Unread(c) })
+	c.Gate.BeforeRead()
 	n, err := c.move(c.read, b)
 	c.Gate.NoteRead(n, n < len(b))
 	c.age.after(now, n, n < len(b))

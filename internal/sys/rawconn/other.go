@@ -5,6 +5,7 @@ package rawconn
 import (
 	"net"
 	"syscall"
+	"time"
 )
 
 const askUnread = 0x4004667f // FIONREAD on macOS and the BSDs
@@ -14,6 +15,9 @@ func moved(int) uint64 { return 0 }
 func unsent(int) int { return 0 }
 
 func input(int) Input { return Input{} }
+
+// AgeAtAccept is not known here.
+func AgeAtAccept(net.Conn) (age time.Duration, known bool) { return 0, false }
 
 // LimitUnsent does nothing.
 func LimitUnsent(net.Conn, int) {}

@@ -42,6 +42,8 @@ type Input struct {
 	Segments uint32
 	// SinceLastSegment is a time for which every byte has been there, at the least.
 	SinceLastSegment time.Duration
+	// RoomBytes is the receive window that was last advertised. It is zero if the kernel does not say, as before 6.2.
+	RoomBytes uint64
 }
 
 // InputAt returns what has reached a socket, of which so many bytes have been read.

@@ -30,10 +30,23 @@ func unsent(fd int) int {
 	return bytes
 }
 
+// kernelGrain bounds the error of the kernel's times.
+const kernelGrain = 10 * time.Millisecond
+
 func input(fd int) Input {
-	const kernelGrain = 10 * time.Millisecond
 	info := tcpInfo(fd)
-	return Input{info.Bytes_received, info.Data_segs_in, time.Duration(info.Last_data_recv)*time.Millisecond - kernelGrain}
+	sinceLast := time.Duration(info.Last_data_recv)*time.Millisecond - kernelGrain
+	return Input{info.Bytes_received, info.Data_segs_in, sinceLast, uint64(info.Rcv_wnd)}
+}
+
+// AgeAtAccept returns a time within which a connection was made. Nothing must have been written to it, since until
+// then the kernel gives that moment as the last at which it sent data.
+func AgeAtAccept(c net.Conn) (age time.Duration, known bool) {
+	control(c, func(fd int) {
+		info := tcpInfo(fd)
+		age, known = time.Duration(info.Last_data_sent)*time.Millisecond+kernelGrain, info.State != 0
+	})
+	return age, known
 }
 
 // LimitUnsent has a write to c wait while the kernel holds that many bytes which it has yet to send.

@@ -1,0 +1,20 @@
+# A write that was answered `STALE` was applied afterwards
+
+**Found by** an independent review of the clients, in a run under load with an id window of 2 s.
+
+**How it showed.** A node was cut off for 3 s. A sale got `STALE`, its caller read 100, and the count later became 99. A batch that set 10 and then 20 left 10.
+
+**Cause.** The gate reworded an old `Unknown` as `Stale`, so that nobody would retry it, while the connection went on submitting the write.
+
+**Fix.** The gate rewords only a refusal. Only a range says `STALE` of a write in doubt, once its horizon has passed the stamp. A router that has stood still for the window gives such a write
+its timeout once more, so that it usually hears that word. A refused write also stays `UNKNOWN` while its connection is still submitting an earlier one to its key.
+The packages no longer let `STALE` end a doubt, since it does not speak for a copy in another node.
+
+**Cost.** A write that is in doubt for a whole window, and whose range cannot be reached, now gets `UNKNOWN`. Its words say to retry only within the window.
+
+**Not chosen.** To withhold the reply until the range has spoken would leave a caller of a node that is cut off without any.
+
+**What remains.** A Redis or gRPC caller that has sent copies to two nodes can get `STALE` from one that stood still for the window, while the other's copy is in doubt. That copy
+can still apply only if the ticks stood still too.
+
+**Tests.** `TestAnOldWriteIsNotStaleWhileACopyOfItMayYetApply`, `TestAWriteThatWasInDoubtThroughAPauseOfTheWindowGetsItsRangesWord`, and the story "unknown, then stale" of `TestAnErrorSpeaksForEveryAttempt`.

@@ -1,0 +1,22 @@
+# The packages date their writes, and the node judges the date
+
+**Problem.** A repeat is safe only while its id is remembered. The packages judged that themselves, and [were wrong in three ways](bugs/packages-repeat-a-forgotten-write.md): their clock stood still in a suspension,
+the window had been shorter than it was by then, or a copy was delayed after they had sent it. The Go client has none of these, since it stamps each write once.
+
+| Option | Why not, or why |
+|---|---|
+| Also read a clock that runs through a suspension | A paused VM can stop all its clocks. The machine can also sleep between the check and the send, and a proxy is not covered. |
+| Compare the cluster's ticks before a repeat | It covers the sleep and the window, in two languages. It covers no copy that is already on its way. |
+| `TCP_USER_TIMEOUT`, for a forked child or a killed program | Node.js cannot set it, and a proxy is not covered. |
+| Ask for the tick before each write that follows a silence | That adds a round trip to most of a quiet shop's writes. |
+| Date a write by the last tick heard, with no estimate | This is exact. But the first write after a silence of a window would be refused, and could not be repeated if that reply was lost. |
+| **`CLIENT SENTAT`, pipelined before the writes: the last tick heard, plus the time since** | Chosen. The rule is written once, in `ticks.Reading.Covers`, and is applied as the copy arrives. |
+
+The date stands for its connection, so a busy one sends it ten times a second. Its reply is the present tick, which keeps the estimate fresh. A node of 377cd68f shows no tick in `INFO`, and is sent no date.
+
+**When the window has changed,** nobody knows any more what it was. But under any window an id is kept for 9.5 s of ticks. So a date of up to 9 s before the change is still safe, and an ordinary failover across a change is repeated.
+
+**What it assumes.** The estimate runs ahead by any time for which the ticks stood still while the connection sent no write. A copy must be delayed for that much longer before it is refused.
+So a double takes an outage of the directory, a connection that is idle throughout, and then a delay beyond the id's retention. The client's own limit of half a window still applies.
+
+**Wrong guess.** That a second clock would do, since the sleep was the only case that had been reproduced.
