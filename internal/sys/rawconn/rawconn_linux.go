@@ -30,12 +30,23 @@ func unsent(fd int) int {
 	return bytes
 }
 
-func received(fd int) uint64 { return tcpInfo(fd).Bytes_received }
+// kernelGrain bounds the error of the kernel's times.
+const kernelGrain = 10 * time.Millisecond
 
-// SinceLastData returns a time for which every byte that a socket has received has been there, at the least.
-func SinceLastData(fd uintptr) time.Duration {
-	const kernelGrain = 10 * time.Millisecond
-	return time.Duration(tcpInfo(int(fd)).Last_data_recv)*time.Millisecond - kernelGrain
+func input(fd int) Input {
+	info := tcpInfo(fd)
+	sinceLast := time.Duration(info.Last_data_recv)*time.Millisecond - kernelGrain
+	return Input{info.Bytes_received, info.Data_segs_in, sinceLast, uint64(info.Rcv_wnd)}
+}
+
+// AgeAtAccept returns a time within which a connection was made. Nothing must have been written to it, since until
+// then the kernel gives that moment as the last at which it sent data.
+func AgeAtAccept(c net.Conn) (age time.Duration, known bool) {
+	control(c, func(fd int) {
+		info := tcpInfo(fd)
+		age, known = time.Duration(info.Last_data_sent)*time.Millisecond+kernelGrain, info.State != 0
+	})
+	return age, known
 }
 
 // LimitUnsent has a write to c wait while the kernel holds that many bytes which it has yet to send.
