@@ -37,12 +37,20 @@ func (r *run) noteLossyRecovery() {
 	r.doubt.NoteRecovery(time.Since(r.ledger.began))
 }
 
+// noteRecovered follows a larch recover that has succeeded.
+func (r *run) noteRecovered() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.doubt.NoteRecovered(time.Since(r.ledger.began))
+}
+
 // takeDoubt returns the doubt of the shops so far. The cluster is healthy, so no cart of a later shop was open at any
 // recovery so far.
 func (r *run) takeDoubt() check.Doubt {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	doubt := r.doubt
-	r.doubt.LossFrom = 0
+	doubt.MayBeOfFormat11 = r.lab != nil && r.lab.NextBinary != "" // the run may have begun on the last release
+	r.doubt.LossFrom, r.doubt.LossUntil = 0, 0
 	return doubt
 }

@@ -162,6 +162,8 @@ func (s *injection) runRecover(lost ...*member) (gaveUp bool) {
 			return confirmed
 		},
 	}
-	_ = insist(ctx, run.Recover) // what is left undone, the round's judges will find
+	if insist(ctx, run.Recover) == nil { // what is left undone, the round's judges will find
+		s.noteRecovered()
+	}
 	return gaveUp
 }

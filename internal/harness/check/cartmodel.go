@@ -65,7 +65,7 @@ type cart struct {
 	held, sold     basket
 	committed      basket // the part of sold that the commit made
 	deadline       time.Duration
-	// isLost says that a recovery has ended the cart, which is then released.
+	// isLost says that a recovery has ended the cart, which is then released unless it was committed.
 	isLost bool
 
 	// These are the arguments of the commands that made the version in force, that was tried last, and that committed.
@@ -74,6 +74,8 @@ type cart struct {
 	sales                           [maxCartVersions + 1]uint8 // likewise of the part sales, by version
 	// These sales stay refused: those that found no cart, and the commits that came before their version.
 	beforeCart, beforeVersion argumentSet
+	// mismatched has the other commits that were refused. Each of these may keep its answer once another has sold the cart.
+	mismatched argumentSet
 }
 
 // argumentSet is a set of the values of cartOp.arguments.
@@ -143,7 +145,7 @@ func (c cart) refuseSkippedVersion(o *cartOp) []cartOutcome {
 	return nil
 }
 
-// lost returns a cart that has not ended as a recovery leaves it, if it cannot prove the cart sound.
+// lost returns a cart as a recovery leaves it, if it cannot prove the cart sound.
 func (c cart) lost() cart {
 	c.isLost = true
 	return c.ended(command.CartReleased)
@@ -262,11 +264,16 @@ func (c cart) commit(o *cartOp) []cartOutcome {
 	switch {
 	case o.arguments == c.committedBy:
 		return c.answers(command.OK)
+	case c.state == command.CartCommitted && c.beforeCart.has(o.arguments):
+		return append(c.answers(command.NoHold), c.answers(command.Conflict)...)
+	case c.state == command.CartCommitted && (c.beforeVersion.has(o.arguments) || c.mismatched.has(o.arguments)):
+		return append(c.answers(command.Mismatch), c.answers(command.Conflict)...)
 	case c.state == command.CartCommitted:
 		return c.answers(command.Conflict)
 	case c.state != command.CartOpen:
 		return c.answers(cartEndings[c.state])
 	case o.Command.N != c.version || !c.held.covers(o.lines):
+		c.mismatched.add(o.arguments)
 		return c.answers(command.Mismatch)
 	}
 	if c.committed = o.lines; o.Command.Value == "" {

@@ -37,13 +37,30 @@ type Doubt struct {
 	// that it has not seen.
 	DoubtFrom time.Duration
 	// LossFrom is the first since the history began. Only a cart that was open at a recovery can be lost, or lack a
-	// version, so earlier recoveries do not excuse that.
-	LossFrom time.Duration
+	// version, so earlier recoveries do not excuse that. LossUntil is when the last one was known to have ended, if ever.
+	//
+	// A cart that has lost nothing goes on. The nodes cannot tell that only if a change was under way: its new lines look
+	// like those of a cart that has been granted and has ended since.
+	LossFrom, LossUntil time.Duration
+	// MayBeOfFormat11 says that a range may have been of that format, which ends any cart whose last sale is not known
+	// to be committed.
+	MayBeOfFormat11 bool
+}
+
+// precedesLoss reports whether an op was sent before the last recovery had ended.
+func (d *Doubt) precedesLoss(o *Op) bool { return d.LossUntil == 0 || o.Call <= d.LossUntil }
+
+// NoteRecovered takes a time at which larch recover has succeeded.
+func (d *Doubt) NoteRecovered(at time.Duration) {
+	if d.LossFrom != 0 {
+		d.LossUntil = cmp.Or(d.LossUntil, at)
+	}
 }
 
 // NoteRecovery takes the time at which such a recovery is confirmed.
 func (d *Doubt) NoteRecovery(at time.Duration) {
 	d.DoubtFrom, d.LossFrom = cmp.Or(d.DoubtFrom, at), cmp.Or(d.LossFrom, at)
+	d.LossUntil = 0
 }
 
 // Carts judges a history of commands on carts and adjustments, and on the stock keys that those name. The keys must

@@ -107,27 +107,38 @@ func TestACartIsJudgedHoweverOftenItWasRetried(t *testing.T) {
 	}
 }
 
-func TestCartsAllowsALostCartOnlyAfterARecoveryAndOnlyIfItSoldNothing(t *testing.T) {
-	line := string(command.AppendLines(nil, command.Line{Key: "a", Quantity: 2}))
+func TestCartsAllowsALostCartOnlyIfARecoveryFoundItChangingAndOnlyIfItSoldNothing(t *testing.T) {
+	reserve := func(version int64) command.Command {
+		line := command.AppendLines(nil, command.Line{Key: "a", Quantity: version + 1})
+		return command.Command{Op: command.CartReserve, N: version, M: 60_000, Value: string(line)}
+	}
 	commit, lost := command.Command{Op: command.CartCommit, N: 1}, command.Result{Code: command.Lost}
-	whileOpen := Doubt{1500 * time.Millisecond, 1500 * time.Millisecond}
+	between := func(fromMillis, untilMillis time.Duration) Doubt {
+		from := fromMillis * time.Millisecond
+		return Doubt{DoubtFrom: from, LossFrom: from, LossUntil: untilMillis * time.Millisecond}
+	}
+	whileChanging := between(2500, 2600)
 	for _, c := range []struct {
 		name    string
 		doubt   Doubt
+		change  command.Status // of the second reserve
 		repeat  command.Result
 		onHand  int64
 		isSound bool
 	}{
-		{"the cart is lost", whileOpen, lost, 5, true},
-		{"there was no recovery", Doubt{}, lost, 5, false},
-		{"the recovery came before this history", Doubt{DoubtFrom: 1}, lost, 5, false},
-		{"the recovery came later", Doubt{2500 * time.Millisecond, 2500 * time.Millisecond}, lost, 5, false},
-		{"the lost cart has sold", whileOpen, lost, 3, false},
-		{"the lost cart sells on a repeat", whileOpen, command.Result{}, 3, false},
+		{"the cart is lost", whileChanging, command.Unknown, lost, 5, true},
+		{"the cart was at rest", whileChanging, command.Unavailable, lost, 5, false},
+		{"the change came after the recovery", between(1500, 1600), command.Unknown, lost, 5, false},
+		{"there was no recovery", Doubt{}, command.Unknown, lost, 5, false},
+		{"the recovery came before this history", Doubt{DoubtFrom: 1}, command.Unknown, lost, 5, false},
+		{"the recovery came later", between(3500, 3600), command.Unknown, lost, 5, false},
+		{"the lost cart has sold", whileChanging, command.Unknown, lost, 3, false},
+		{"the lost cart sells on a repeat", whileChanging, command.Unknown, command.Result{}, 3, false},
 	} {
 		ops := []Op{
 			{Key: "a", Command: command.Command{Op: command.StockAdd, ID: "1", N: 5}},
-			{Key: "c", Command: command.Command{Op: command.CartReserve, N: 1, M: 60_000, Value: line}},
+			{Key: "c", Command: reserve(1)},
+			{Key: "c", Command: reserve(2), Status: c.change},
 			{Key: "c", Command: commit, Status: command.Stale}, // as an API shows it
 			{Key: "c", Command: commit, Result: c.repeat},
 			{Key: "a", Command: command.Command{Op: command.StockGet}, Result: command.Result{N: c.onHand}},

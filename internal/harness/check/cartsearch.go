@@ -20,6 +20,7 @@ type cartSearch struct {
 	guesses map[guess]bool
 	// inDoubt and mayBeLost say that the search has passed Doubt.DoubtFrom and Doubt.LossFrom.
 	inDoubt, mayBeLost bool
+	doubt              Doubt
 }
 
 // guess is a state of the cart, and a bit for each pending op that has had its answer on the way to that state.
@@ -49,7 +50,7 @@ const (
 // It reports whether some order explains them.
 func followCart(ops []Op, opts CartOptions, shelves shelves, v *Verdict) bool {
 	v.Cases++
-	s := &cartSearch{guesses: map[guess]bool{{}: true}}
+	s := &cartSearch{guesses: map[guess]bool{{}: true}, doubt: opts.Doubt}
 	for _, o := range foldRetries(ops) {
 		if forgotten(&o, ops[0].Call+opts.IDWindow*99/100) || o.Status != command.Done && !o.Command.Op.Writes() {
 			continue
@@ -214,7 +215,7 @@ func (s *cartSearch) close(now time.Duration) {
 		if g.state == command.CartOpen && now >= g.deadline {
 			reach(guess{g.ended(command.CartExpired), g.answered})
 		}
-		if g.state == command.CartOpen && s.mayBeLost {
+		if s.mayBeLost && s.looksLost(g) {
 			reach(guess{g.lost(), g.answered})
 		}
 		for i := range s.ops {
@@ -223,6 +224,21 @@ func (s *cartSearch) close(now time.Duration) {
 			}
 		}
 	}
+}
+
+// looksLost reports whether a recovery may be unable to tell that a cart has lost nothing.
+func (s *cartSearch) looksLost(g guess) bool {
+	for i := range s.ops {
+		o := &s.ops[i]
+		isUndecided := s.pending&(1<<i) != 0 && (o.inDoubt() || o.Result.Code == command.Lost)
+		wasChanging := o.Command.Op.Grows() && isUndecided && g.state == command.CartOpen
+		maySell := o.Command.Op == command.CartCommit || o.Command.Op == command.CartSell || o.Command.Op == command.StockAdjust
+		hadSold := s.doubt.MayBeOfFormat11 && maySell && g.sold != basket{}
+		if (wasChanging || hadSold) && s.doubt.precedesLoss(&o.Op) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *cartSearch) step(g guess, i int, reach func(guess)) {
@@ -235,7 +251,7 @@ func (s *cartSearch) step(g guess, i int, reach func(guess)) {
 		if s.inDoubt {
 			outcomes = append(outcomes, g.runInDoubt(o)...)
 		}
-		if s.mayBeLost {
+		if s.mayBeLost && s.doubt.precedesLoss(&s.ops[0].Op) {
 			outcomes = append(outcomes, g.refuseSkippedVersion(o)...)
 		}
 		for _, outcome := range outcomes {

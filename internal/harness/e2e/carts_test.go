@@ -147,7 +147,7 @@ func TestRecoverCompletesTheSalesThatSomeKeysHaveLost(t *testing.T) {
 	c.script("STOCK.GET " + kept + " -> [4 0]")
 }
 
-func TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended(t *testing.T) {
+func TestAClusterMendsItsCartsThoughLarchRecoverIsInterrupted(t *testing.T) {
 	t.Parallel()
 	const unfinished = "larch recover has not finished"
 	c, missed, _ := loseAMajorityAfterASale(t, "KEPTcart")
@@ -158,10 +158,8 @@ func TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended(t *testing.T)
 		Confirm: func(*recovery.Proposal) bool { return true }, Say: func(string) {},
 	}
 	must(t, interrupted.Recover())
-	c.awaitProblem(unfinished)
-
-	c.verb("recover").prints("nothing to recover")
 	c.await("STOCK.GET "+missed, "[4 0]")
+	c.verb("recover").prints("nothing to recover", "has lost its part of that. It is applied again")
 	c.awaitStatus("a finished recovery", func(s adminclient.Status) bool {
 		return !strings.Contains(fmt.Sprint(s.Problems), unfinished)
 	})

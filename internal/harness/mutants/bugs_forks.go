@@ -44,3 +44,19 @@ var _ = register([]bug{
 		{"statemachine/apply/carts.go", "m.loseIfForgotten(call.Key, r, command.LogicalTime(c.N))", ""},
 	}},
 })
+
+// These give a cart's caller a wrong answer, though no count is wrong.
+var _ = register([]bug{
+	{name: "rival-carts-are-all-refused", unit: "harness/sim", edits: []edit{
+		{"routing/cartdriver/rivals.go", "c.attempts.retries < maxRetries &&", "false &&"},
+	}},
+	{name: "late-ending-grants-its-change", unit: "statemachine/apply", edits: []edit{
+		{cartLine, "return Reply{Code: w.verdictOn(0)}", "return Reply{}"},
+	}},
+	{name: "line-forgets-its-confirmation", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/lines.go", "timestamp += confirmationLife", ""},
+	}},
+	{name: "refused-commit-repeats-as-conflict", unit: "statemachine/apply", edits: []edit{
+		{cartCommands, "q.N > r.Tried.Number || mayBeOutdone", "q.N > r.Tried.Number || false && mayBeOutdone"},
+	}},
+})

@@ -32,7 +32,9 @@ func (r *run) runRecover(o *cluster.Operator, then func(error)) {
 	}
 	r.recovering = true
 	r.Recover(o, func(err error) {
-		r.Logf("larch recover ends: %v", err)
+		if r.Logf("larch recover ends: %v", err); err == nil && !o.OnlyExcuse && r.shop != nil {
+			r.shop.NoteRecovered()
+		}
 		r.After(0, func() {
 			r.recovering = false
 			then(err)

@@ -19,16 +19,17 @@ const cartBytes, itemBytes = 400, 96
 
 // cart is a record that is not settled, and how far its step has got.
 type cart struct {
-	led     *ledRange
-	name    string
-	record  carts.Record // its Step is zero once the cart has been dropped
-	note    carts.Note   // the replies to that step so far
-	silent  int          // how many of the owed lines have yet to reply
-	parked  int          // how many of its errands are in stalls
-	later   *laterKeys   // of the record's Change, or nil
-	bytes   int64
-	waiters []waiter // oldest first
-	place   int      // in Driver.awaited, if there are waiters
+	led      *ledRange
+	name     string
+	record   carts.Record // its Step is zero once the cart has been dropped
+	note     carts.Note   // the replies to that step so far
+	silent   int          // how many of the owed lines have yet to reply
+	parked   int          // how many of its errands are in stalls
+	later    *laterKeys   // of the record's Change, or nil
+	attempts attempts     // likewise
+	bytes    int64
+	waiters  []waiter // oldest first
+	place    int      // in Driver.awaited, if there are waiters
 
 	oneWaiter [1]waiter
 	someItems [4]carts.Item
@@ -77,6 +78,9 @@ func (d *Driver) follow(led *ledRange, u *carts.Update) {
 func (d *Driver) beginStep(c *cart, record *carts.Record, bytes int64) {
 	d.account(c, bytes, 0)
 	d.owedLines.Add(int64(record.Awaited() - c.record.Awaited()))
+	if record.Change != c.record.Change {
+		c.attempts = attempts{beganAt: d.now}
+	}
 	copyRecord(&c.record, record)
 	c.note, c.silent = carts.Note{Step: record.Step}, record.Awaited()
 	for i := range record.Items {
@@ -84,8 +88,11 @@ func (d *Driver) beginStep(c *cart, record *carts.Record, bytes int64) {
 			d.sender.add(errand{cart: c, step: record.Step, place: i})
 		}
 	}
-	if c.later != nil && c.later.change != record.Change {
+	if c.later != nil && (c.later.change != record.Change || record.IsYielding()) { // a rival may have emptied those keys
 		c.later = nil
+	}
+	if record.IsYielding() && c.silent == 0 { // all its units were in its own range
+		d.recheck(c, false)
 	}
 	if record.Plan != "" {
 		d.readLaterKeys(c)
@@ -123,6 +130,10 @@ func (d *Driver) hear(c *cart, place int, reply carts.Reply) {
 	}
 	c.note.Add(place, reply)
 	if c.silent--; c.silent != 0 {
+		return
+	}
+	if c.record.IsYielding() {
+		d.recheck(c, false)
 		return
 	}
 	if c.later != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
@@ -110,5 +111,42 @@ func TestTheHoldOfAnExpiredCartIsExpired(t *testing.T) {
 	n.expectOfCart(cart, withLines(command.CartCommit, 1), "EXPIRED")
 	n.expect(n.request("k", command.Command{Op: command.StockStatus, ID: "h"}), fmt.Sprint(int(command.IDExpired)))
 	n.expect(n.request("k", command.Command{Op: command.Reserve, ID: "h", N: 1, M: 1000}), "CONFLICT")
+	n.expectReplayToAgree()
+}
+
+func TestAnEndingThatComesLateStillLearnsWhetherItsChangeWasGranted(t *testing.T) {
+	for _, c := range []struct {
+		quantity                     int
+		changeReached, endingReached bool
+		want                         int64
+	}{{5, false, false, 1}, {1000, true, true, 1}, {5, true, false, 2}, {5, true, true, 2}} {
+		n := stocked(t, "k", "l").switchedTo(formats.V12)
+		n.expectOfCart("cart", withLines(command.CartReserve, 1, "l", 3), "0")
+		n.send(n.request("cart", withLines(command.CartReserve, 2, "k", c.quantity, "l", 3)))
+		if c.changeReached {
+			n.reach("cart")
+		}
+		n.send(n.request("cart", command.Command{Op: command.CartRelease}))
+		if c.endingReached {
+			n.reach("cart")
+		}
+		n.pass(time.Minute) // the floors pass the ending's step
+		n.drive("cart")
+		if shown := n.shownCart("cart"); shown.Version != c.want {
+			t.Errorf("%+v: the cart is %+v", c, shown)
+		}
+		n.expectReplayToAgree()
+	}
+}
+
+func TestARefusedCommitKeepsItsAnswerOnceAnotherHasSoldTheCart(t *testing.T) {
+	n := stocked(t, "k").switchedTo(formats.V12)
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 1), "0")
+	n.expectOfCart("cart", withLines(command.CartReserve, 2, "k", 2), "0")
+	n.expectOfCart("cart", withLines(command.CartCommit, 1), "MISMATCH")
+	n.expectOfCart("cart", withLines(command.CartCommit, 2), "0")
+	n.expectOfCart("cart", withLines(command.CartCommit, 1), "MISMATCH")
+	n.expectOfCart("cart", withLines(command.CartCommit, 2, "k", 1), "CONFLICT")
+	n.expectOfCart("cart", withLines(command.CartCommit, 2), "0")
 	n.expectReplayToAgree()
 }

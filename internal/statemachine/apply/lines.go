@@ -71,7 +71,7 @@ func (m *Machine) writeLine(key string, c *command.Command, write carts.Write) (
 	m.follow(write.Step)
 	after := before
 	reply = after.Take(write)
-	m.storeLine(key, c.ID, &before, &after)
+	m.storeLine(key, c.ID, write, &before, &after)
 	m.recordHold(key, c.ID, user, write, &before, &after)
 	m.storeCounts(key, c.ID, write, &before, &after, saleBarsHolds(c.ID, write))
 	reply.Time = m.meta.Logical
@@ -81,6 +81,7 @@ func (m *Machine) writeLine(key string, c *command.Command, write carts.Write) (
 // shelf returns a key's row, and as much as is asked for of what the key has for a cart.
 func (m *Machine) shelf(key, cart string, withLine, withSales bool) (s carts.Shelf, err error) {
 	s = carts.Shelf{Floor: m.meta.Floor, FloorIsHeld: m.meta.FloorHeldUntil != 0, DiskFull: m.diskFull}
+	s.KeepsConfirmations = m.meta.Format >= formats.V12
 	if s.Row, err = m.rowToWrite(key); err == nil && withLine {
 		s.Line, err = m.line(key, cart)
 	}
@@ -101,9 +102,9 @@ func (m *Machine) addSales(s *carts.Shelf, key, cart string) error {
 }
 
 // storeLine puts a line that a write has changed, unless it is embedded.
-func (m *Machine) storeLine(key, cart string, before, after *carts.Shelf) {
+func (m *Machine) storeLine(key, cart string, w carts.Write, before, after *carts.Shelf) {
 	if m.meta.Floor = max(m.meta.Floor, after.Floor); after.Line != before.Line && !after.IsEmbedded {
-		m.putLine(key, cart, after.Line)
+		m.putLine(key, cart, after.Line, after.KeepsConfirmations && after.Line.Confirms(w))
 	}
 }
 
@@ -144,11 +145,18 @@ func (m *Machine) pins(key, name string, row rules.Row) (bool, error) {
 	return line.Held > 0, err
 }
 
+// confirmationLife is how much longer an empty line is kept if it has confirmed a change that an ending cut short.
+// Its record may ask again until it has taken the note, and a line that is absent says no.
+const confirmationLife = 24 * time.Hour
+
 // putLine stores a line. An empty one needs no deleting: it is forgotten when the floor has passed its time.
-func (m *Machine) putLine(key, cart string, line carts.Line) {
+func (m *Machine) putLine(key, cart string, line carts.Line, isConfirmation bool) {
 	timestamp := statedb.Forever
 	if line.Held == 0 {
 		timestamp = line.Time.Duration().Truncate(time.Millisecond) + time.Millisecond
+	}
+	if isConfirmation { // which holds nothing
+		timestamp += confirmationLife
 	}
 	m.name = statedb.LineName(m.name[:0], key, cart)
 	m.payload = line.Append(statedb.AppendTimestamp(m.payload[:0], timestamp))

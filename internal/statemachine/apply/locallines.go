@@ -106,7 +106,7 @@ func (m *Machine) storeLocalLines(cart string) error {
 
 func (m *Machine) storeVisit(cart string, v *carts.Visit) {
 	if v.Write.Step != 0 {
-		m.storeLine(v.Key, cart, &v.Before, &v.After)
+		m.storeLine(v.Key, cart, v.Write, &v.Before, &v.After)
 		m.storeCounts(v.Key, cart, v.Write, &v.Before, &v.After, false)
 		m.record(v.Key)
 	}

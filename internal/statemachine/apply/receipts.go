@@ -88,7 +88,7 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	}
 	onlyAsks := result.Code == command.NoHold && q.IsInquiry() && m.meta.Format == formats.V10
 	newlyRefused := result.Code != command.OK && q.Refusal == command.OK
-	if newlyRefused && !onlyAsks && r.ForgetsRefusal(q) {
+	if newlyRefused && !onlyAsks && r.ForgetsRefusal(q, m.meta.Format) {
 		m.putRefusal(call.Key, r, q, result.Code)
 	}
 	if q.Op == command.CartAbandon && q.Refusal == command.OK && !r.State.Ended() { // its reserve may be on its way

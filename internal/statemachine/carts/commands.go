@@ -101,6 +101,8 @@ func (r *Record) run(q *Request, at Moment) (command.Result, Verdict) {
 		return command.Result{}, Blocked
 	case q.Refusal != command.OK && !r.State.Ended() && !r.mayHaveLostOriginal(q):
 		return answer(q.Refusal)
+	case q.Refusal != command.OK && at.Format >= formats.V12 && r.isSoldByAnother(q):
+		return answer(q.Refusal)
 	}
 	switch q.Op {
 	case command.CartReserve, command.CartSource:
@@ -123,11 +125,18 @@ func (r *Record) run(q *Request, at Moment) (command.Result, Verdict) {
 // Sells reports whether the request is a commit or a part sale.
 func (q *Request) Sells() bool { return q.Op == command.CartCommit || q.Op == command.CartSell }
 
-// ForgetsRefusal reports, of a request that has been Answered, whether the record alone would let a repeat succeed
-// although this copy was refused. That is so of a sale which has overtaken the reserve that it depends on. Any other
+// ForgetsRefusal reports, of a request that has been Answered, whether the record alone would give a repeat a wrong answer
+// although this copy was refused. A sale that has overtaken the reserve on which it depends would succeed. Any other
 // refusal stands by itself, since a version that has been passed never comes into force, and an ending is final.
-func (r *Record) ForgetsRefusal(q *Request) bool {
-	return q.Sells() && !r.Adjustment && !r.State.Ended() && q.N > r.Tried.Number
+// But the repeat of any commit would be a Conflict once another has sold the cart, as it still is before format 12.
+func (r *Record) ForgetsRefusal(q *Request, format formats.Version) bool {
+	mayBeOutdone := q.Op == command.CartCommit && format >= formats.V12
+	return q.Sells() && !r.Adjustment && !r.State.Ended() && (q.N > r.Tried.Number || mayBeOutdone)
+}
+
+// isSoldByAnother reports whether q is a commit, and another has sold the cart.
+func (r *Record) isSoldByAnother(q *Request) bool {
+	return q.Op == command.CartCommit && r.State == command.CartCommitted && q.version() != r.InForce
 }
 
 // Outcome returns the answer to a request that was Accepted, from the record as it stands when it is next Settled.
@@ -188,7 +197,9 @@ func (r *Record) reserve(q *Request, at Moment) (command.Result, Verdict) {
 		r.item(l.Key).Want = l.Quantity
 	}
 	if q.Op == command.CartSource {
-		r.beginPlan(q.Value)
+		if r.beginPlan(q.Value); at.Format >= formats.V12 {
+			r.Sourcing = q.Value
+		}
 	}
 	r.Change, r.ChangeDeadline = q.version(), at.deadline(q.Command)
 	return r.beginChange(at)

@@ -23,13 +23,14 @@
 //     no line. A record that is told that its step is too old repeats the step at a later time.
 //  9. An ended record is forgotten only when it owes nothing.
 //  10. A record that a recovery may have set back asks its lines before it decides anything. If one has taken a write
-//     that the record has lost, the cart ends with a final error, and sells nothing more (see Doubt).
+//     that the record has lost, the cart ends with a final error, and sells nothing more (see Doubt). The same
+//     holds of a record whose last steps may be a fork (see DistrustTail).
 //
 // An adjustment is a cart whose note commits it. Its credits are lines of negative quantity, which reserve room
 // below the largest count, so that no line can fail once it is committed.
 //
 // Lines that lie in their record's range can take their writes within its entry, and need not be stored; see local.go.
-// A change can choose its keys, by asking one after another; see source.go.
+// A change can choose its keys, by asking one after another; see source.go. Rival changes are not all refused; see yield.go.
 //
 // The package's test visits every state of small instances of this protocol.
 package carts

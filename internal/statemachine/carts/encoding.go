@@ -192,6 +192,9 @@ const soldUpToPlace = -1
 // emptyPlace is the place under which a note has its Empty. It is new in format 11.
 const emptyPlace = -2
 
+// mayFitPlace, with nothing after it, says that a note has MayFit. It is new in format 12.
+const mayFitPlace = -3
+
 // Append encodes n, as the Value of a CartNote.
 func (n *Note) Append(b []byte) []byte {
 	b = wire.Bool(wire.Int(wire.Int(b, n.Step), n.Latest), n.TooOld)
@@ -200,6 +203,9 @@ func (n *Note) Append(b []byte) []byte {
 	}
 	if n.SoldUpTo != 0 {
 		b = wire.Int(wire.Int(b, soldUpToPlace), n.SoldUpTo)
+	}
+	if n.MayFit {
+		b = wire.Int(b, mayFitPlace)
 	}
 	if n.Empty != (KeySet{}) {
 		b = wire.Int(b, emptyPlace)
@@ -218,6 +224,8 @@ func DecodeNote(data string) (Note, error) {
 		switch place := int(in.Int()); place {
 		case soldUpToPlace:
 			n.SoldUpTo = in.Int()
+		case mayFitPlace:
+			n.MayFit = true
 		case emptyPlace:
 			for i := range n.Empty {
 				n.Empty[i] = in.Uint()

@@ -60,7 +60,7 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 			if !*large {
 				t.Parallel()
 			}
-			for _, in.format = range []formats.Version{formats.V9, formats.V10, formats.V11} {
+			for _, in.format = range []formats.Version{formats.V9, formats.V10, formats.V11, formats.V12} {
 				isOfFormat11 := in.together != [keys]bool{} || in.regroupings > 0 || in.sources != nil
 				if in.format >= formats.V11 || !isOfFormat11 {
 					explore(t, newModel(in))

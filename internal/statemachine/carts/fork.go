@@ -68,9 +68,12 @@ func (r *Record) DistrustTail(d Doubt, sales []command.LogicalTime, at Moment) {
 	}
 	switch isOfFormat11 := at.Format < formats.V12; {
 	case r.Embedded && r.State == command.CartCommitted: // the mend asks whether any other key has a sale that it lacks
-	case isOfFormat11 && len(sales) > 0: // its writes cannot say that a sale is of the tail
-		r.Lost = true
-		r.endAsLost(at)
+	case isOfFormat11 && len(sales) > 0:
+		// Its writes cannot say that a sale is of the tail, so a key could take a forked one for made. It still owes
+		// that sale, which keeps the cart whole if the tail was no fork.
+		if r.Lost = true; r.State == command.CartOpen {
+			r.lose(at)
+		}
 	case r.Embedded: // its keys have forked with it
 	case isOfFormat11 && r.State.Ended(): // it cannot be Checking, but the writes that it owes carry its doubt
 	default:

@@ -100,6 +100,8 @@ func (r *Record) WriteTo(place int) Write {
 	w := Write{Step: r.Step, Hold: it.target(), Sell: it.Sell}
 	if r.State.Ended() {
 		w.Hold, w.Asked = 0, it.Want
+	} else if r.IsYielding() {
+		w.Hold = it.Held
 	}
 	w.Withdraws, w.Order, w.LostAfter = r.Erasing, r.order(it), r.LostAfter
 	w.Doubt, w.Checks, w.Adopts = r.Doubt, r.Checking, r.Adopting
@@ -138,6 +140,8 @@ type Shelf struct {
 	// ListsSince, unless it is zero, says that the range may have lost sales, and that the key still remembers all that
 	// it has made of those which were decided from this time on.
 	ListsSince command.LogicalTime
+	// KeepsConfirmations says that the range keeps each empty line that has said yes to a write's Asked, as from format 12.
+	KeepsConfirmations bool
 	// BarsHolds says that format 10 has kept single holds from the cart's name. The protocol only carries it.
 	BarsHolds bool
 	// HoldTaken says that the cart's name, or the hold in it, is another's on this key, so the line may not grow.
@@ -220,6 +224,9 @@ func (w Write) verdictOn(held int64) command.Code {
 	return command.OK
 }
 
+// Confirms reports whether a line has told an ending that it had granted the change which that cut short.
+func (l Line) Confirms(w Write) bool { return w.Asked != 0 && l.Time == w.Step && l.Code == command.OK }
+
 // pin has the row hold that much for the line, or says why it cannot.
 func (s *Shelf) pin(hold int64) command.Code {
 	if s.HoldTaken && grows(s.Line.Held, hold) {
@@ -233,6 +240,8 @@ func (s *Shelf) pin(hold int64) command.Code {
 func (s *Shelf) takeWithoutLine(w Write) Reply {
 	s.Floor = max(s.Floor, w.Step+1)
 	switch {
+	case w.Hold == 0 && s.KeepsConfirmations:
+		return Reply{Code: w.verdictOn(0)}
 	case w.Hold == 0:
 		return Reply{}
 	case s.DiskFull && !w.Adopts:

@@ -151,7 +151,7 @@ func (l *Local) Advance(r *Record) {
 			return
 		}
 		l.keep(r)
-		if hasDistant {
+		if hasDistant || r.IsYielding() { // only the driver can look again at the keys that were short
 			return
 		}
 		r.Take(&l.note, l.Now)
@@ -196,6 +196,7 @@ func (l *Local) keep(r *Record) {
 // then only the lines that have grown here have to go back. Unless the change has a Plan, that is none.
 func (l *Local) takeOwnNote(r *Record, isUnsent bool) {
 	change := r.Change
+	l.note.isOfOneEntry = isUnsent
 	r.Take(&l.note, l.Now)
 	if isRefused := !r.changing() && r.InForce != change; !isUnsent || !isRefused || r.Lost {
 		return

@@ -23,7 +23,7 @@ import (
 const (
 	keys    = 2
 	maxTime = 16
-	// mostRepeats bounds how often a step is repeated because it was too old, or to mend a line.
+	// mostRepeats bounds how often a step is repeated: because it was too old, after it has yielded, or to mend a line.
 	mostRepeats = 1
 )
 
@@ -119,6 +119,7 @@ type model struct {
 	scratch carts.Record
 	local   carts.Local
 	soldOut [keys]bool // the local keys that can grant nothing to the present entry
+	mayFit  bool       // the present note has that
 	encoded []byte
 }
 
@@ -254,7 +255,7 @@ func (m *model) send(w *world) {
 	for i, it := range r.Items {
 		if sent := r.WriteTo(i); it.Awaited() {
 			w.writes[sent.Step][keyOf(it)] = write{
-				sent: true, grows: r.Change.Number != 0, adopts: sent.Adopts, upTo: sent.UpTo,
+				sent: true, grows: r.Change.Number != 0 && !r.IsYielding(), adopts: sent.Adopts, upTo: sent.UpTo,
 				hold: int8(sent.Hold), sell: int8(sent.Sell), soldAt: int8(sent.SoldAt), asked: int8(sent.Asked),
 			}
 		}
@@ -540,6 +541,14 @@ func (m *model) notes(w *world, done func(string)) {
 				m.note(w, [keys]replies{a, b})
 				done(noteName(kinds))
 			})
+			if r.IsYielding() && w.repeats < mostRepeats {
+				m.eachStock(w, func() {
+					m.mayFit = true
+					m.note(w, [keys]replies{a, b})
+					m.mayFit = false
+					done("note: the change has yielded, and begins again")
+				})
+			}
 			if r.Plan != "" && kinds&(refused|gaveOne) != 0 {
 				m.eachStock(w, func() {
 					m.note(w, [keys]replies{a, b}, 0, 1)
@@ -566,7 +575,7 @@ func noteName(kinds replies) string {
 
 func (m *model) note(w *world, kinds [keys]replies, empty ...int) {
 	r := m.records[w.record]
-	n := carts.Note{Step: r.Step}
+	n := carts.Note{Step: r.Step, MayFit: m.mayFit}
 	for _, index := range empty {
 		n.Empty.Add(index)
 	}
@@ -588,7 +597,7 @@ func (m *model) note(w *world, kinds [keys]replies, empty ...int) {
 			n.Add(i, carts.Reply{TooOld: kind == tooOld})
 		}
 	}
-	if n.TooOld {
+	if n.TooOld || n.MayFit {
 		w.repeats++
 	}
 	m.change(w, func(r *carts.Record, at carts.Moment) { r.Take(&n, at) })

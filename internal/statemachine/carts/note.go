@@ -19,6 +19,10 @@ type Note struct {
 	SoldUpTo int64 // the highest of the replies
 	// Empty has keys of the record's Plan that had nothing to give at some moment since its change began.
 	Empty KeySet
+	// MayFit says, of a yielding step, that the keys which were short had enough once all the lines had replied.
+	MayFit bool
+	// isOfOneEntry says that the step's change has begun in this request, and that no write of it has left the range.
+	isOfOneEntry bool
 }
 
 // Refusal is a line that could not grow.
@@ -91,9 +95,11 @@ func (r *Record) Take(n *Note, at Moment) {
 	}
 	switch {
 	case isLost && wasOpen:
+	case r.IsYielding() && !n.TooOld:
+		r.endYield(n, at)
 	case r.Plan != "" && len(n.Refusals) > 0:
 		r.takeShortfalls(n, at)
-	case r.changing() && len(n.Refusals) > 0:
+	case r.changing() && len(n.Refusals) > 0 && !r.IsYielding():
 		r.refuse(n, at)
 	case n.TooOld:
 		r.decideCutShort(len(n.Refusals) == 0)
@@ -126,6 +132,7 @@ func (r *Record) grant(at Moment) {
 	r.MayLackVersion, r.LacksVersion = false, false
 	r.Step, r.Deadline = at.Time, max(r.Deadline, r.ChangeDeadline)
 	r.Change, r.Plan, r.ChangeDeadline, r.Reserve = Version{}, "", 0, Version{}
+	r.Sourcing = ""
 	if r.Adjustment {
 		r.noteReserve(at)
 		r.sellAll(at)
@@ -137,7 +144,7 @@ func (r *Record) grant(at Moment) {
 // back, so a product that is sold out costs its range one write for each cart. It ends an adjustment.
 func (r *Record) refuse(n *Note, at Moment) {
 	var shortages []byte
-	wanted, code := 0, n.code()
+	wanted, code, holdsUnits := 0, n.code(), false
 	for i := range r.Items {
 		it, refusal := &r.Items[i], n.refusal(i)
 		if refusal.Code == code {
@@ -146,7 +153,15 @@ func (r *Record) refuse(n *Note, at Moment) {
 		if it.Want != 0 {
 			wanted++
 		}
-		it.Want, it.Owed = 0, it.Owed && refusal.Code == command.OK
+		it.Owed = it.Owed && refusal.Code == command.OK
+		holdsUnits = holdsUnits || it.Owed && it.Want > it.Held
+	}
+	if r.mayYield(n, code, holdsUnits, at) {
+		r.yield(shortages, at)
+		return
+	}
+	for i := range r.Items {
+		r.Items[i].Want = 0
 	}
 	r.giveUpChange(code, shortages, at)
 }
@@ -155,7 +170,7 @@ func (r *Record) refuse(n *Note, at Moment) {
 func (r *Record) giveUpChange(code command.Code, shortages []byte, at Moment) {
 	refused := r.Change
 	r.Step, r.Change, r.Plan, r.ChangeDeadline, r.Withdrawn = at.Time, Version{}, "", 0, code == command.NoSpace
-	if r.Withdrawn {
+	if r.Sourcing = ""; r.Withdrawn {
 		r.Erasing = at.Format >= formats.V10 && !r.Settled()
 		return
 	}

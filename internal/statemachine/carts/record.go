@@ -41,6 +41,9 @@ type Record struct {
 	ChangeDeadline time.Duration
 	// Plan is what is left to try of a change that chooses its keys; see source.go.
 	Plan string
+	// Sourcing is all the lines of such a change, with which it may begin again. Yield is the shortages for which the
+	// change has given up its units, while it may yet do so. Both are new in format 12; see yield.go.
+	Sourcing, Yield string
 	// Withdrawn says that the last change met a full disk. It was undone, and its version was not spent.
 	Withdrawn bool
 	// Erasing says that the step which is owed undoes that change, and tells the lines so. Format 9 does not.
@@ -218,7 +221,7 @@ func (r *Record) end(state command.CartState, at Moment) {
 	if r.changing() && !r.Adjustment {
 		inForce := r.InForce
 		if r.spend(r.Change, command.OK, ""); at.Format >= formats.V10 {
-			r.InForce, asksLines = inForce, true
+			r.InForce, asksLines = inForce, !r.IsYielding() // nobody has been told OK of a change that has yielded
 		}
 	}
 	for i := range r.Items {
@@ -232,6 +235,7 @@ func (r *Record) end(state command.CartState, at Moment) {
 	}
 	r.State, r.Step, r.Erasing, r.Claims = state, at.Time, false, Claims{}
 	r.Change, r.Plan, r.Deadline, r.ChangeDeadline = Version{}, "", 0, 0
+	r.Sourcing, r.Yield = "", ""
 }
 
 // decideCutShort settles the change that the ending cut short, if that is still open.
@@ -304,6 +308,9 @@ func (r *Record) Check() error {
 	if r.changing() {
 		awaited := r.State == command.CartOpen && !r.Settled()
 		ordered = ordered && awaited && r.Tried.Number < r.Change.Number
+	}
+	if isLeftOver := !r.changing() && (r.Sourcing != "" || r.IsYielding()); isLeftOver || r.IsYielding() && r.Plan != "" {
+		return fmt.Errorf("a cart's change does not fit its plan: %+v", *r)
 	}
 	if !ordered || r.SoldAt > r.Step {
 		return fmt.Errorf("a cart's versions or times are out of order: %+v", *r)

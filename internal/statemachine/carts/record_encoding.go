@@ -38,6 +38,7 @@ const (
 	isWithdrawn
 	hasPlan
 	askerSources
+	mayBeginAgain // from format 12
 )
 
 // The flags that follow the time of a doubt. Format 10 has only the first.
@@ -188,7 +189,8 @@ func (r *Record) appendPackedFields(b []byte) []byte {
 	parts := flagIf(r.SoldAt != 0, hasSoldAt) | flagIf(r.Tried != r.InForce, hasOtherTried) |
 		flagIf(r.Refusal != command.OK || r.Shortages != "", hasRefusal) |
 		flagIf(isOpen && (r.changing() || r.ChangeDeadline != 0), hasChange) | flagIf(isOpen && r.Withdrawn, isWithdrawn) |
-		flagIf(r.Plan != "", hasPlan) | flagIf(isOpen && r.Asker.Sources, askerSources)
+		flagIf(r.Plan != "", hasPlan) | flagIf(isOpen && r.Asker.Sources, askerSources) |
+		flagIf(r.Sourcing != "" || r.IsYielding(), mayBeginAgain)
 	if b = r.InForce.append(wire.Int(append(b, parts), r.Step)); isOpen {
 		b = wire.Int(b, r.Deadline.Milliseconds())
 	}
@@ -206,6 +208,9 @@ func (r *Record) appendPackedFields(b []byte) []byte {
 	}
 	if parts&hasPlan != 0 {
 		b = wire.Bytes(b, r.Plan)
+	}
+	if parts&mayBeginAgain != 0 {
+		b = wire.Bytes(wire.Bytes(b, r.Sourcing), r.Yield)
 	}
 	return b
 }
@@ -230,6 +235,9 @@ func (r *Record) readPackedFields(in *wire.Reader) {
 	}
 	if r.Asker.Sources = parts&askerSources != 0; parts&hasPlan != 0 {
 		r.Plan = in.Text()
+	}
+	if parts&mayBeginAgain != 0 {
+		r.Sourcing, r.Yield = in.Text(), in.Text()
 	}
 }
 

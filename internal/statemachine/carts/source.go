@@ -161,7 +161,7 @@ func (r *Record) takeShortfalls(n *Note, at Moment) {
 	r.Plan, r.Step = wire.View(plan), at.Time
 	switch {
 	case code != command.OK:
-		r.refusePlan(code, shortages, n.TooOld, at)
+		r.refusePlan(code, shortages, n, at)
 	case r.Settled():
 		r.grant(at)
 	}
@@ -169,11 +169,16 @@ func (r *Record) takeShortfalls(n *Note, at Moment) {
 
 // refusePlan has the keys go back that have given units. Those that the plan was about to ask have been sent nothing,
 // unless they are being asked again.
-func (r *Record) refusePlan(code command.Code, shortages []byte, asksAgain bool, at Moment) {
+func (r *Record) refusePlan(code command.Code, shortages []byte, n *Note, at Moment) {
+	asksAgain := n.TooOld
 	for i := range r.Items {
 		it := &r.Items[i]
 		it.Owed = grows(it.Held, it.Want) && (!it.UpTo || asksAgain)
 		it.Want, it.UpTo, it.Keep = 0, false, 0
+	}
+	if holdsUnits := !r.Settled() && r.Sourcing != ""; r.mayYield(n, code, holdsUnits, at) {
+		r.yield(shortages, at)
+		return
 	}
 	r.giveUpChange(code, shortages, at)
 }

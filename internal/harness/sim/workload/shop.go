@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/harness/check"
 	"github.com/larchkv/larch/internal/harness/shoppers"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -47,7 +48,13 @@ func (s *Shop) BeginAudit() {
 }
 
 // AllowLostCarts notes that the operator has just confirmed a recovery which admits to a possible loss.
-func (s *Shop) AllowLostCarts() { s.doubt.NoteRecovery(s.w.c.Now()) }
+func (s *Shop) AllowLostCarts() {
+	s.doubt.NoteRecovery(s.w.c.Now())
+	s.doubt.MayBeOfFormat11 = s.w.c.Founder.Newest() < formats.V12
+}
+
+// NoteRecovered notes that larch recover has just succeeded, so that no later change of a cart can be lost.
+func (s *Shop) NoteRecovered() { s.doubt.NoteRecovered(s.w.c.Now()) }
 
 // Check judges the history. A command that is still under way counts as of unknown outcome.
 func (s *Shop) Check() error {
