@@ -13,8 +13,10 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
+	"github.com/larchkv/larch/internal/server/core"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
@@ -32,7 +34,12 @@ func TestAfterAForkedRecoveryEveryCartIsWholeOrListed(t *testing.T) {
 				f := newForkedRecovery(t, seed, format)
 				f.loseMajority()
 				f.recover()
-				f.judge(t)
+				if f.judge(t); seed%4 == 3 {
+					f.repair()
+					f.loseMajority()
+					f.recover()
+					f.judge(t)
+				}
 			})
 		}
 	}
@@ -60,9 +67,11 @@ func (o *forkOrder) isTransfer() bool { return o.steps[0].Op == command.StockAdj
 
 type forkedRecovery struct {
 	*testCluster
-	format        formats.Version
 	victim, other *cluster.Machine // the survivors
 	orders        []*forkOrder
+	lost          map[string]bool // as last listed
+	splits        bool            // ranges split while the victim is away
+	unstall       func()
 }
 
 func newForkedRecovery(t *testing.T, seed uint64, format formats.Version) *forkedRecovery {
@@ -70,12 +79,8 @@ func newForkedRecovery(t *testing.T, seed uint64, format formats.Version) *forke
 		cfg.Nodes, cfg.Rebalancer.Still, cfg.Host.IDWindow = 4, false, time.Hour
 		cfg.Build, cfg.NewBuild = formats.Build(format), formats.Build(format+1)
 	})
-	c.Run(time.Minute) // the ranges spread over the four nodes
-	c.StallRebalancers()
-	c.Settle(c.Now()+recoveryLimit, c.Lagging)
-	f := &forkedRecovery{testCluster: c, format: format}
-	f.victim, _ = c.Leader(c.RangeOf(f.anyRange()).ID)
-	f.other = world.Pick(c.World, without(c.Machines, []*cluster.Machine{f.victim})...)
+	f := &forkedRecovery{testCluster: c, splits: seed%2 == 0}
+	f.chooseSurvivors()
 	for i := range testRanges { // a range with a live hold keeps telling the time, and so does its leader when it wakes
 		key := fmt.Sprint(i, "/held")
 		f.do(key, command.Command{Op: command.StockAdd, ID: "delivery", N: 1})
@@ -85,6 +90,36 @@ func newForkedRecovery(t *testing.T, seed uint64, format formats.Version) *forke
 		f.orders = append(f.orders, f.newOrder(i))
 	}
 	return f
+}
+
+// chooseSurvivors lets the ranges spread over the four nodes, and then keeps them still.
+func (f *forkedRecovery) chooseSurvivors() {
+	f.Run(time.Minute)
+	f.unstall = f.StallRebalancers()
+	f.Run(5 * time.Second) // for the last moves and transfers
+	f.victim, _ = f.Leader(f.RangeOf(f.anyRange()).ID)
+	f.other = world.Pick(f.World, without(f.Machines, []*cluster.Machine{f.victim})...)
+}
+
+// repair rebuilds the nodes that were given up.
+func (f *forkedRecovery) repair() {
+	f.unstall()
+	for _, m := range without(f.Machines, []*cluster.Machine{f.victim, f.other}) {
+		m.Disk = disk.New()
+		m.Start()
+	}
+	f.Settle(f.Now()+repairLimit, f.NeedsRepair)
+	f.chooseSurvivors()
+}
+
+// splitSoon has some range split between the names of its carts and their keys, or among those keys.
+func (f *forkedRecovery) splitSoon(within time.Duration) {
+	key := f.anyRange() + world.Pick(f.World, "/d", "/key5", "/cart5")
+	f.After(f.Between(0, within), func() {
+		if leader, _ := f.Leader(f.RangeOf(key).ID); leader != nil {
+			leader.Do(func(m *core.Member) { m.Split(key, func(error) {}) })
+		}
+	})
 }
 
 func (f *forkedRecovery) anyRange() string { return fmt.Sprint(f.IntN(testRanges)) }
@@ -175,9 +210,12 @@ func (f *forkedRecovery) loseMajority() {
 	f.trade(f.orders, 100, time.Second, f.Machines...)
 	f.Run(2 * time.Second)
 	for _, o := range f.orders {
-		o.isUntouched = o.answer != nil
+		o.isUntouched = o.answer != nil && *o.answer == command.OK && !f.lost[o.name]
 	}
 	busy, others := f.orders[:100], without(f.Machines, []*cluster.Machine{f.victim})
+	for i := 0; i < 4 && f.splits; i++ {
+		f.splitSoon(world.Pick(f.World, 40*time.Millisecond, 3*time.Second))
+	}
 	f.trade(busy, 20, 20*time.Millisecond, f.Machines...)
 
 	heal, freezes := f.Isolate(f.victim), f.Chance(0.4)
@@ -264,7 +302,7 @@ func (f *forkedRecovery) listLost() map[string]bool {
 }
 
 func (f *forkedRecovery) judge(t *testing.T) {
-	lost := f.listLost()
+	f.lost = f.listLost()
 	for _, o := range f.orders {
 		var sold, held [2]int64
 		for k, key := range o.keys {
@@ -275,12 +313,12 @@ func (f *forkedRecovery) judge(t *testing.T) {
 			sold[1] = -sold[1]
 		}
 		record := f.do(o.name, command.Command{Op: command.CartGet})
-		if wrong := o.judge(&record, sold, held, lost[o.name]); wrong != "" && f.Failure() == nil {
+		if wrong := o.judge(&record, sold, held, f.lost[o.name]); wrong != "" && f.Failure() == nil {
 			t.Errorf("%s: %s has sold %v and holds %v of %q, after %d of %d steps; its record is %v %+v",
 				wrong, o.name, sold, held, o.keys, o.sent, len(o.steps), record.Code, record.Cart())
 		}
 	}
-	t.Logf("%d of %d are listed as lost", len(lost), len(f.orders))
+	t.Logf("%d of %d are listed as lost", len(f.lost), len(f.orders))
 }
 
 // judge says what is wrong with how an order has come out.
