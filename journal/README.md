@@ -62,6 +62,8 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [What carts cost a caller](timing-carts.md) | We judged the goal missed on a busy machine. On a quiet one it was met, by the commit alone. |
 | [Carts, checked by an independent review](carts-checked.md) | We looked for trouble among the faults, and the double sale needed none. |
 | [A cart that may have lost writes asks its keys, and ends with one error](carts-in-doubt.md) | We first let a gap stop counting after the id window, and a long outage then sold twice. |
+| [A survivor's tail is doubted, and the cluster mends by itself](forks-and-the-mend.md) | Three designs had assumed that a log is only ever too short. It can also fork. |
+| [A cart that is short gives its units back, and looks again](rival-carts.md) | A key cannot tell an undecided line from a granted one, so no cart can know whom to wait for. |
 | [A cart within one range is one entry](one-entry-carts.md) | We thought that a split which does nothing was the simplest, until we followed it through a recovery. |
 | [A rule keeps a group in one range, and each leader finds the edges in its own keys](rules.md) | We guessed that two workers would carry more of a store on sale than one. They carry half. |
 | [Sourcing is a change that takes several steps](sourcing.md) | None is recorded. |

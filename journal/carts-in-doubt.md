@@ -65,6 +65,8 @@ An independent review on real processes then found five more, which that exhaust
 
 ## What stays
 
+[A later review](forks-and-the-mend.md) found that a log can also fork, and moved the mend into the cluster.
+
 - Until an upgrade is finalized, ranges apply format 10, with its bugs. The code is in `carts/format10.go`.
 - If the record and one key have both lost a sale, nobody knows of that key. The cart is listed, and a person makes up the rest.
 - A cart whose lines all lie in its record's range is set back whole. Once such carts store no lines, one case needs thought: a survivor from before a split, whose other half has kept the sale.

@@ -700,3 +700,11 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Test | What changed | Why |
 |---|---|---|
 | `FuzzExportedKey`, and one row of `TestADoubtfulFileIsRefusedWithItsLineAndCause` | Under an export's header, a cell such as `'=1+1` is now read as the escaped key, and reported as tidied. It was refused. The row has a cell that no export writes. | **Looser.** The same bytes are [an export that a spreadsheet has saved](bugs/export-does-not-survive-spreadsheet.md). |
+
+| Test | What changed | Why |
+|---|---|---|
+| Scenarios `recover-completes-a-sale`, `recover-mends-late`, `recover-sells-once`, `recover-names-a-half-made-sale`, `recover-across-a-split` | They await the cluster's own mend and show its report, where they ran the operator's. Every count is as before. A lost cart that only its keys know of is listed once, by those keys. | The cluster now mends by itself. |
+| Scenario `recover-mends-after-a-recount` | A stock-take before the mend is refused, and is made afterwards. | It was accepted, and the mend then guessed from the history. |
+| Scenario `merge-waits-for-mend` | The refusal's words. | Any range now waits for the mend. |
+| `TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended`, now `TestAClusterMendsItsCartsThoughLarchRecoverIsInterrupted` | The sale must be made with no second run. It no longer waits to see the problem, which may last under a second. | Likewise. |
+| `check.Carts` and its test | A recovery may lose only a cart whose change was under way, or in format 11 one that has sold. It could lose any open cart. A commit that was refused may keep its answer once the cart is sold. | Stricter in the first, as the manual is. The second is the manual's rule for repeats. |

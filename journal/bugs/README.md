@@ -681,3 +681,14 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A recovered node was advised to start on an empty folder, though it had the only copy of some writes](advice-destroys-only-copy.md)
 - [With regions, `larch status` blamed the wrong side, and some refusals came late or misled](regions-mislead.md)
 - [A restore that was cancelled from elsewhere waited five minutes](cancelled-restore-waits.md)
+
+## Mended since 377cd68f
+
+- [A recovery from a leader that had been cut off sold a cart twice, or hid half a sale](forked-survivor-sells-twice.md)
+- [A recovery from a leader that had slept applied a transfer twice, or lost a sale unsaid](woken-survivor-dates-gap-late.md)
+- [An interrupted `larch recover` lost sales, and let wrong counts out](interrupted-mend-loses-sales.md)
+- [A third recovery ended a cart that had lost nothing](third-recovery-ends-sound-cart.md)
+- [`larch verify` listed carts as lost that had never existed](verify-lists-unknown-carts.md)
+- [Two carts that wanted the same last units were both refused](rival-carts-are-all-refused.md)
+- [An ended cart showed a version that had never been granted](ended-cart-shows-ungranted-version.md)
+- [The repeat of a refused commit was a `CONFLICT` once another had sold the cart](refused-commit-repeats-as-conflict.md)

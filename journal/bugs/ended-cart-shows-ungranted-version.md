@@ -1,13 +1,12 @@
-# An ended cart showed a version that was never granted
+# An ended cart showed a version that had never been granted
 
-**How it showed.** A release raced a change that asked for 1,000 of 10 units, and `CART.GET` showed that version in force.
+**How it showed.** Version 2 asked a range that was down for units that its key never had. The cart was released, and the range came back over 10 s later. `CART.GET` said that version 2 was in force.
 
-**Found by.** An independent review of retail work.
+**Found by.** An independent review of carts, on real processes.
 
-**Cause.** A change's caller can be told `OK` before the record has noted the replies, so an ending took any change that it cut short as granted.
+**Cause.** An ending asks each line whether it had granted the change. A line that was absent, and whose floor had passed the write, said yes unseen, since it might have said yes before and been forgotten.
 
-**Fix.** From format 10 the ending's write asks each line whether it held what the change wanted. The version comes into force unless one says no.
+**Fix.** From format 12, a line that says yes is kept a day longer, and an absent line says no. Only an ending that cuts a change short leaves such a line.
+A record whose own range is away for over a day in between shows the earlier version.
 
-**Cost.** A line cannot say no if its range's floor has passed the ending, or if its full disk can store no line. The version is then shown as before.
-
-**Test.** `TestAChangeThatIsCutShortIsInForceOnlyIfEveryLineGrantedIt`. `TestEveryStateIsSafeAndCanBeFinished` explores both formats.
+**Tests.** `TestAnEndingThatComesLateStillLearnsWhetherItsChangeWasGranted`.

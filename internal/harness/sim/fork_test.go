@@ -108,7 +108,10 @@ func (f *forkedRecovery) repair() {
 		m.Disk = disk.New()
 		m.Start()
 	}
-	f.Settle(f.Now()+repairLimit, f.NeedsRepair)
+	// NeedsRepair would also wait for a moment without an entry on its way, and these ranges keep telling the time.
+	f.Require("every range has three voters", repairLimit, func() bool {
+		return !slices.ContainsFunc(f.Ranges(), func(d *keyspace.Descriptor) bool { return d.Voters() < 3 })
+	})
 	f.chooseSurvivors()
 }
 

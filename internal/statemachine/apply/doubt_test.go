@@ -174,3 +174,14 @@ func TestARecoveryOfFormat10ThatLostNothingLeavesNoDoubt(t *testing.T) {
 	n.expectOfCart("cart", withLines(command.CartCommit, 1), "0")
 	n.expect(n.request("k", counts), "95")
 }
+
+func TestTheReleaseOfAnUnknownCartIsNotListedAsLost(t *testing.T) {
+	n := stocked(t, "k").switchedTo(formats.V11)
+	meta := &n.owner("cart").meta
+	meta.AddGap(meta.Logical)
+	n.expectOfCart("cart", command.Command{Op: command.CartRelease}, "STALE")
+	sales := command.Command{Op: command.CartList, N: 1, M: carts.MaxListBytes}
+	if listed := n.send(n.request("cart", sales)).Results[0].Items; len(listed) > 0 {
+		t.Errorf("the audit is given %+v", listed)
+	}
+}
