@@ -160,12 +160,27 @@ func (c *Client) AwaitMend(ctx context.Context) (report MendReport, _ error) {
 		case reply.Unfinished:
 			answeredAt = time.Now()
 		default:
+			c.tellOfMend(ctx)
 			return mendReportOf(cartaudit.DecodeReport(string(reply.Found))), nil
 		}
 		if err := pause(ctx); err != nil {
 			return report, err
 		}
 	}
+}
+
+// tellOfMend has every node catch up with the directory, so that none goes on refusing what has awaited the mend.
+// A node that does not answer hears of it within a few seconds anyway.
+func (c *Client) tellOfMend(ctx context.Context) {
+	r, err := c.fetchRoster(ctx, rosterTimeout)
+	if err != nil {
+		return
+	}
+	var asked sync.WaitGroup
+	for node := range r.present {
+		asked.Go(func() { _, _ = ask(ctx, r, node, callTimeout, adminpb.AdminClient.ReportMend, &adminpb.Empty{}) })
+	}
+	asked.Wait()
 }
 
 func mendReportOf(found cartaudit.Report) MendReport {

@@ -22,8 +22,8 @@ import (
 // a sale is lost, and no record has such a sale or a check still on its way.
 
 const (
-	// mendWalkers is how many ranges are mended at a time.
-	mendWalkers = 16
+	// mendWalkers is how many ranges are mended at a time. Each has up to a page of reads on its way, which go before callers'.
+	mendWalkers = 4
 	// mendPause lets a mend's writes arrive before its page is audited again.
 	mendPause = 50 * time.Millisecond
 	// leadPollPeriod is the longest that a node takes to notice that it leads the directory.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
@@ -176,7 +177,8 @@ func describeDifference(d cartaudit.Difference) string {
 func (s *story) awaitMend(line) (text string) {
 	s.Require("the mend ends", limit, func() bool {
 		leader, _ := s.Leader(keyspace.DirectoryRange)
-		if leader == nil || leader.Member().Directory.RecoveryIsUnfinished() {
+		isMending := func(m *cluster.Machine) bool { return m.Member() != nil && m.Member().Directory.RecoveryIsUnfinished() }
+		if leader == nil || slices.ContainsFunc(s.Machines, isMending) {
 			return false
 		}
 		text = "mended"
