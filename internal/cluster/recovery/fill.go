@@ -122,11 +122,14 @@ func (f *Folder) eraseTentative() error {
 	return f.Store.WriteFile(fillFile, nil)
 }
 
-// occupied reports whether any of the surveyed holdings has a row.
+// occupied reports whether any of the surveyed holdings has a row, or will once the rest of its log is applied.
 func (f *Folder) occupied() (found bool, err error) {
 	for _, h := range f.holdings {
 		if h.Range.IsDirectory() || found || err != nil {
 			continue
+		}
+		if h.TailMayAddRows {
+			return true, nil
 		}
 		bounds := statedb.Rows.Bounds(h.Range.Span)
 		err = f.Store.State.Range(h.Range.ID).Scan(statedb.Rows, bounds, func(_, _ []byte) bool {

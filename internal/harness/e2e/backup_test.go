@@ -197,6 +197,18 @@ func TestRestoreToATime(t *testing.T) {
 	c.script("STOCK.GET k -> [8 0]")
 }
 
+// The write is in every log, but the crash comes before any node has saved that it is committed.
+func TestARestoreErasesNoWriteThatHasYetToBeAppliedAfterACrash(t *testing.T) {
+	t.Parallel()
+	source, archive := start(t, devcluster.Config{Nodes: 1}), t.TempDir()
+	source.verb("backup " + archive).prints("Backed up")
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 5 delivery -> 5")
+	c.killAll()
+	c.verb("restore " + archive).fails()
+	c.await("STOCK.GET k", "[5 0]")
+}
+
 func objectsIn(t *testing.T, archive, folder string) []string {
 	names, _ := filepath.Glob(filepath.Join(archive, folder, "*", "*"))
 	if len(names) == 0 {

@@ -37,6 +37,9 @@ type Holding struct {
 	Recovery raftlog.Recovery
 	// Damaged says that part of the state cannot be read. Such a replica can neither vote nor give its keys to a new range.
 	Damaged bool
+	// TailMayAddRows says that the log has such a write beyond Committed, which may have been acknowledged.
+	// Only the holding's own node knows it.
+	TailMayAddRows bool
 }
 
 // Replicas is the replicas of a store on which no host has been opened.
@@ -145,6 +148,7 @@ func (r *Replicas) holding(meta *statedb.Meta, tail []*pb.Entry) Holding {
 	h := Holding{
 		Range: d, Latest: apply.Foresee(d, tail), Replica: self.Replica, End: meta.Applied,
 		Committed: meta.Applied.Index, Recovery: r.store.RecoveryOfNew(self),
+		TailMayAddRows: slices.ContainsFunc(tail, entry.MayAddRows),
 	}
 	if log := r.logOf(meta); log != nil {
 		h.End = log.Last()

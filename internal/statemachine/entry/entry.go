@@ -310,6 +310,21 @@ func TellsOnlyTime(e *pb.Entry) bool {
 	return err == nil && decoded.Kind == Writes && !decoded.Requests.More()
 }
 
+// MayAddRows reports whether e has a write that could give an empty range a row, or cannot be read.
+func MayAddRows(e *pb.Entry) bool {
+	if TellsOnlyTime(e) || IsAdmin(e) {
+		return false
+	}
+	decoded, err := Decode(e)
+	for q := new(command.Request); err == nil && decoded.Requests.More(); {
+		q.Read(&decoded.Requests)
+		if err = decoded.Requests.Err(); err == nil && (q.Grows() || q.Commands[0].Op == command.CartLine) {
+			return true
+		}
+	}
+	return err != nil
+}
+
 // CreatesChild reports whether e is the split that makes child.
 func CreatesChild(e *pb.Entry, child keyspace.RangeID) bool {
 	if !MayChangeDescriptor(e) {
