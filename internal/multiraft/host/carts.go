@@ -105,8 +105,8 @@ func (h *Host) refusesUntilMended(c *command.Call) bool {
 	if !h.isMending.Load() || !slices.ContainsFunc(c.Commands, func(q command.Command) bool { return q.Op.AwaitsMend() }) {
 		return false
 	}
-	c.Reason = command.Mending.String() // for the routers of earlier releases
-	h.admission.Refuse(c, command.Overloaded, command.Mending)
+	c.Reason = command.Mending.String()         // for the routers of earlier releases
+	c.Fail(command.Overloaded, command.Mending) // not through admission, which would take it for a sign of load
 	return true
 }
 

@@ -176,11 +176,9 @@ func (c *Client) tellOfMend(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	var asked sync.WaitGroup
-	for node := range r.present {
-		asked.Go(func() { _, _ = ask(ctx, r, node, callTimeout, adminpb.AdminClient.ReportMend, &adminpb.Empty{}) })
-	}
-	asked.Wait()
+	inParallel(r.present, func(node uint32, _ *adminpb.Summary) {
+		_, _ = ask(ctx, r, node, callTimeout, adminpb.AdminClient.ReportMend, &adminpb.Empty{})
+	})
 }
 
 func mendReportOf(found cartaudit.Report) MendReport {

@@ -146,6 +146,9 @@ func (win *window) mayRetry(f *Flight, now time.Duration) bool {
 	if hasQueued && !f.inDoubt && !f.call.HighPriority() {
 		return false
 	}
+	if f.refusal.cause == command.Mending { // that lasts for seconds, and its retries would use up those of checkout
+		return false
+	}
 	if f.retries == maxRetries || win.spent+retryCost > retryBudget {
 		return false
 	}
