@@ -35,6 +35,7 @@ Both are appended where the last release reads no further. If any member runs th
 The plan already left a record in the directory. Whoever leads the directory now audits and mends while that stands, and then clears it. It needs no new format.
 
 - **Nothing is forgotten meanwhile, because no tick is added.** A count that stands still was already a supported state, and a new generation voids the old pegs.
+  The count also stands still while the directory's leader sees a range without its majority, since the operator may take longer than the id window.
 - **Leaders refuse what would be wrong.** That replaces a guess from the history about stock-takes, which now matters only beside nodes of the last release.
 - **It waits for the records that are at work**, or a sale that a driver still owes could land after a stock-take.
 - **It begins again under a new leader.** Saving its place would save seconds.
@@ -55,6 +56,7 @@ That took 8.7 s and overloaded the node, so it is four. One node does the asking
 - In format 11 we left an embedded cart for the mend to end. Its keys then took its own sale for lost as they adopted its lines, and kept the units. The simulator found it in 16 seeds of 400.
 - We first called a stray line's cart lost only if its record's range had no gap. The line's own time is exact: if the range had everything up to then, it has forgotten the record.
 - Dating the gap earlier made a stock-take in the tail look like one since the recovery. A second gap now marks the tail's end.
+- An independent review of this design found [three more](bugs/tail-misleads-the-mend.md).
 
 ## What stays
 
@@ -62,4 +64,4 @@ Each has two histories that leave the survivors alike.
 
 - **A skipped version.** A caller holds version 1 and sells under 3. Either it skipped 2, or 2 was granted and is lost from record and keys alike.
 - **A change that was under way.** A record asks a key that has no line. Either the write never came, or the cart was granted and released, and the key has forgotten the line.
-- **A recovery after the id window.** A key has no trace of a cart, and the record is gone. Either there was none, or it was sold and forgotten.
+- **A survivor that had been behind for an id window** while its range served. A key has no trace of a cart, and the record is gone. Either there was none, or it was sold and forgotten.

@@ -35,6 +35,10 @@ Medians of 500 commands, one at a time, on three nodes that share four cores wit
 
 A refusal that yields costs one read of each short key, and its answer waits for one more entry of the record's range. If only lines at home were held, that entry is new too.
 
+## What we got wrong
+
+A key that did not answer within 2 s first counted as empty. An independent review paused two nodes of five, and 11 groups of rivals in 9,412 were all refused. The read is now repeated until it is answered.
+
 ## What stays
 
 The driver gives up after 12 retries, which only a line that a recovery has broken should need. A cart can still be refused for units that a rival holds for a moment, if that rival is then refused for a true shortage.

@@ -687,6 +687,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A recovery from a leader that had been cut off sold a cart twice, or hid half a sale](forked-survivor-sells-twice.md)
 - [A recovery from a leader that had slept applied a transfer twice, or lost a sale unsaid](woken-survivor-dates-gap-late.md)
 - [An interrupted `larch recover` lost sales, and let wrong counts out](interrupted-mend-loses-sales.md)
+- [After the first fix of forks, a stock-take was lowered, a part sale was `OK` unsold, and a late recovery halved a transfer](tail-misleads-the-mend.md)
 - [A third recovery ended a cart that had lost nothing](third-recovery-ends-sound-cart.md)
 - [`larch verify` listed carts as lost that had never existed](verify-lists-unknown-carts.md)
 - [Two carts that wanted the same last units were both refused](rival-carts-are-all-refused.md)

@@ -2,7 +2,8 @@
 //
 // The count is one record. Each write of it is guarded by the value that it follows, and a node adds a period only to
 // a reading that it has known for that long. So ticks never come too fast, even if several nodes think that they lead.
-// While the directory is down the count stands still: writes go on, and no id is forgotten.
+// While the directory is down the count stands still: writes go on, and no id is forgotten. So it does while a range
+// may need a recovery, and until that has been mended.
 package ticker
 
 import (

@@ -40,6 +40,15 @@ var _ = register([]bug{
 	{name: "ranges-forget-during-mend", edits: []edit{
 		{"server/core/assemble.go", "Leads: m.keepsTicks,", "Leads: m.leadsDirectory,"},
 	}},
+	{name: "ranges-forget-before-recovery", edits: []edit{
+		{"server/core/carts.go", " && !m.seesRangeWithoutMajority()", ""},
+	}},
+	{name: "mend-sells-on-recount-of-tail", unit: "statemachine/apply", edits: []edit{
+		{applyDissolve, "	m.rememberRecounts(tail, pieces)\n", ""},
+	}},
+	{name: "disowned-part-sale-repeats-as-ok", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/receipts.go", "q.Sale = 0 //", "//"},
+	}},
 	{name: "mend-frees-forgotten-sale-unlisted", edits: []edit{
 		{"statemachine/apply/carts.go", "m.loseIfForgotten(call.Key, r, command.LogicalTime(c.N))", ""},
 	}},

@@ -117,7 +117,7 @@ type ledRange struct {
 // One that the driver does not have in memory has been shed from a stall, or is settled.
 func (led *ledRange) blamesLines(name string, now time.Duration) bool {
 	c := led.carts[name]
-	return now-led.since >= carts.AdjustmentPatience && (c == nil || c.silent > 0)
+	return now-led.since >= carts.AdjustmentPatience && (c == nil || c.silent > 0 || c.record.IsYielding())
 }
 
 // New returns a Driver that leads nothing.

@@ -15,6 +15,9 @@ import (
 // It ends the change of a cart whose line holds less than its record says, for which the reads always seem enough.
 const maxRetries = 12
 
+// rereadPause keeps a read that fails at once from being repeated without a rest.
+const rereadPause = 100 * time.Millisecond
+
 // attempts is what the driver knows of a cart's change.
 type attempts struct {
 	beganAt time.Duration // the present one
@@ -30,7 +33,7 @@ type recheck struct {
 	hasWaited bool
 
 	silent    int
-	available map[string]int64 // a key that does not answer has none
+	available map[string]int64
 }
 
 // recheck follows the last reply to a yielding step, and ends with that step's note.
@@ -40,9 +43,8 @@ func (d *Driver) recheck(c *cart, hasWaited bool) {
 	}
 	for _, line := range r.short {
 		for _, key := range line.Keys {
-			read := &command.Call{Caller: r, Timeout: attemptTimeout, WaitOnOverload: true}
-			read.Key, read.Commands = key, []command.Command{{Op: command.StockGet}}
-			r.silent, d.sender.batch = r.silent+1, append(d.sender.batch, read)
+			r.silent++
+			r.read(key)
 		}
 	}
 	if r.silent == 0 { // only a damaged record lacks nothing, and it must not wait for ever
@@ -50,15 +52,36 @@ func (d *Driver) recheck(c *cart, hasWaited bool) {
 	}
 }
 
-// Answer implements command.Caller.
+func (r *recheck) read(key string) {
+	read := &command.Call{Caller: r, Timeout: attemptTimeout, WaitOnOverload: true}
+	read.Key, read.Commands = key, []command.Command{{Op: command.StockGet}}
+	r.driver.sender.batch = append(r.driver.sender.batch, read)
+}
+
+// Answer implements command.Caller. A key that does not answer is asked again, since it may well have the units.
 func (r *recheck) Answer(read *command.Call) {
+	if read.Status != command.Done {
+		r.after(rereadPause, func() { r.read(read.Key) })
+		return
+	}
 	r.driver.do(func() {
-		if read.Status == command.Done && read.Results[0].Code == command.OK {
-			r.available[read.Key] = read.Results[0].N - read.Results[0].Held
+		if counts := &read.Results[0]; counts.Code == command.OK {
+			r.available[read.Key] = counts.N - counts.Held
 		}
 		if r.silent--; r.silent == 0 && r.cart.record.Step == r.step {
 			r.decide()
 		}
+	})
+}
+
+// after has the driver's worker run a task after a pause, unless the cart has left its step.
+func (r *recheck) after(pause time.Duration, task func()) {
+	r.driver.cfg.Runtime.After(pause, func() {
+		r.driver.do(func() {
+			if r.cart.record.Step == r.step {
+				task()
+			}
+		})
 	})
 }
 
@@ -73,11 +96,5 @@ func (r *recheck) decide() {
 		return
 	}
 	longest := min(d.now-c.attempts.beganAt, d.longestWait) * time.Duration(c.attempts.retries+1)
-	d.cfg.Runtime.After(time.Duration(d.cfg.Runtime.Random()%uint64(longest+1)), func() {
-		d.do(func() {
-			if c.record.Step == r.step {
-				d.recheck(c, true)
-			}
-		})
-	})
+	r.after(time.Duration(d.cfg.Runtime.Random()%uint64(longest+1)), func() { d.recheck(c, true) })
 }

@@ -2,7 +2,10 @@ package core
 
 import (
 	"log/slog"
+	"slices"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
 	"github.com/larchkv/larch/internal/routing/cartdriver"
 )
@@ -51,5 +54,21 @@ func (m *Member) learnOfMend() {
 	m.mender.Wake()
 }
 
-// keepsTicks reports whether the node is to advance the ticks. They stand still during a mend, so nothing is forgotten.
-func (m *Member) keepsTicks() bool { return m.leadsDirectory() && !m.Directory.RecoveryIsUnfinished() }
+// keepsTicks reports whether the node is to advance the ticks. They stand still from the loss of a range's majority until
+// any recovery has been mended. So no range forgets a cart of which that one may have lost a part.
+func (m *Member) keepsTicks() bool {
+	return m.leadsDirectory() && !m.Directory.RecoveryIsUnfinished() && !m.seesRangeWithoutMajority()
+}
+
+// seesRangeWithoutMajority reports whether most voters of some range are silent neighbours, or have been given up.
+func (m *Member) seesRangeWithoutMajority() bool {
+	absent := m.Silent()
+	for _, n := range m.Directory.Fleet().Nodes {
+		if n.Gone && n.State != directory.Removed {
+			absent = append(absent, n.ID)
+		}
+	}
+	isPresent := func(voter keyspace.Member) bool { return !slices.Contains(absent, voter.Node) }
+	lacksMajority := func(d *keyspace.Descriptor) bool { return !d.IsDirectory() && !d.HasQuorum(isPresent) }
+	return len(absent) > 0 && slices.ContainsFunc(m.Directory.Ranges(), lacksMajority)
+}

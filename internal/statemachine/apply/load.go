@@ -78,7 +78,9 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 		r := &rows[i]
 		r.new, set.N = r.old, r.count
 		code := rules.WriteStock(&set, &r.new, new(rules.Outcome), m.meta.Format).Code
-		r.confirmed = code == command.OK && r.new == r.old
+		if r.confirmed = code == command.OK && r.new == r.old; code == command.OK {
+			m.carts.tail.noteRecount(r.key, m.meta.Logical)
+		}
 		if code == command.OK && r.new.Shortfall() > 0 {
 			code = command.ShortRow
 		}

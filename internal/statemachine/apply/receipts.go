@@ -33,7 +33,9 @@ func (m *Machine) readReceipts(cart string, r *carts.Record, q *carts.Request) e
 			return err
 		}
 		in := wire.Read(sale)
-		q.Sale = carts.Digest(in.Fixed())
+		if q.Sale = carts.Digest(in.Fixed()); m.meta.Format >= formats.V12 && r.DisownsPartSale(&in) {
+			q.Sale = 0 // no key is bound to have made it
+		}
 	}
 	if mayBeBarred := q.Sells() || q.Claim != 0; !mayBeBarred || !r.HasReceipts {
 		return nil

@@ -87,6 +87,15 @@ func (r *Record) Disowns(soldAt command.LogicalTime) bool {
 	return r.Lost && soldAt > r.Doubt.latest()
 }
 
+// DisownsPartSale is Disowns, for what AppendPartSale wrote.
+func (r *Record) DisownsPartSale(in *wire.Reader) bool {
+	if !r.Lost {
+		return false
+	}
+	sales, _ := ListPartSale(nil, "", "", in)
+	return len(sales) > 0 && r.Disowns(command.LogicalTime(sales[0].M))
+}
+
 // followsOtherHistory reports whether a check puts a sale of the tail to a key that can neither show nor make it.
 func (s *Shelf) followsOtherHistory(w Write) bool {
 	isOfTail := w.Checks && w.Sell != 0 && w.Doubt.Own.has(LastSale{At: w.SoldAt})
