@@ -68,6 +68,7 @@ func (o *forkOrder) isTransfer() bool { return o.steps[0].Op == command.StockAdj
 type forkedRecovery struct {
 	*testCluster
 	victim, other *cluster.Machine // the survivors
+	forked        string           // the prefix of a range that goes on from the victim, and has many of the carts
 	orders        []*forkOrder
 	lost          map[string]bool // as last listed
 	splits        bool            // ranges split while the victim is away
@@ -80,6 +81,7 @@ func newForkedRecovery(t *testing.T, seed uint64, format formats.Version) *forke
 		cfg.Build, cfg.NewBuild = formats.Build(format), formats.Build(format+1)
 	})
 	f := &forkedRecovery{testCluster: c, splits: seed%2 == 0}
+	f.forked = f.anyRange()
 	f.chooseSurvivors()
 	for i := range testRanges { // a range with a live hold keeps telling the time, and so does its leader when it wakes
 		key := fmt.Sprint(i, "/held")
@@ -97,8 +99,12 @@ func (f *forkedRecovery) chooseSurvivors() {
 	f.Run(time.Minute)
 	f.unstall = f.StallRebalancers()
 	f.Run(5 * time.Second) // for the last moves and transfers
-	f.victim, _ = f.Leader(f.RangeOf(f.anyRange()).ID)
-	f.other = world.Pick(f.World, without(f.Machines, []*cluster.Machine{f.victim})...)
+	d := f.RangeOf(f.forked + "/cart")
+	f.victim, _ = f.Leader(d.ID)
+	f.other = f.Machines[slices.IndexFunc(f.Machines, func(m *cluster.Machine) bool {
+		_, isMember := d.On(m.ID)
+		return !isMember
+	})]
 }
 
 // repair rebuilds the nodes that were given up.
@@ -128,9 +134,9 @@ func (f *forkedRecovery) splitSoon(within time.Duration) {
 func (f *forkedRecovery) anyRange() string { return fmt.Sprint(f.IntN(testRanges)) }
 
 func (f *forkedRecovery) newOrder(number int) *forkOrder {
-	o := &forkOrder{name: fmt.Sprintf("%s/cart%d", f.anyRange(), number)}
+	o := &forkOrder{name: fmt.Sprintf("%s/cart%d", world.Pick(f.World, f.forked, f.anyRange()), number)}
 	for k := range 2 {
-		o.keys = append(o.keys, fmt.Sprintf("%s/key%d-%d", world.Pick(f.World, o.name[:1], f.anyRange(), f.anyRange()), number, k))
+		o.keys = append(o.keys, fmt.Sprintf("%s/key%d-%d", world.Pick(f.World, o.name[:1], f.forked, f.anyRange(), f.anyRange()), number, k))
 		f.do(o.keys[k], command.Command{Op: command.StockAdd, ID: "delivery", N: forkStock})
 	}
 	lines := func(first, second int64) string {
@@ -219,14 +225,17 @@ func (f *forkedRecovery) loseMajority() {
 	for i := 0; i < 4 && f.splits; i++ {
 		f.splitSoon(world.Pick(f.World, 40*time.Millisecond, 3*time.Second))
 	}
-	f.trade(busy, 20, 20*time.Millisecond, f.Machines...)
+	if f.Chance(0.5) { // a leader that awaits such entries makes few more
+		f.trade(busy, 20, 20*time.Millisecond, f.Machines...)
+	}
 
 	heal, freezes := f.Isolate(f.victim), f.Chance(0.4)
 	if freezes {
 		f.victim.Process().Pause()
 	} else {
-		f.trade(busy, 80, 100*time.Millisecond, f.victim)
+		f.trade(busy, 80, 10*time.Microsecond, f.victim)
 	}
+	f.Run(time.Second)
 	f.trade(busy, 250, world.Pick(f.World, 3*time.Second, 15*time.Second), others...)
 	f.trade(busy, 20, 20*time.Millisecond, others...)
 	for _, m := range without(others, []*cluster.Machine{f.other}) {
