@@ -217,6 +217,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Before a merge, a busy range's clock skips](skipping-clocks.md) | We expected to rewrite a store's carts in half a second. It took 2.5. |
 | [A node leads in proportion to a capacity that is found by feedback](capacities.md) | A node that had just been relieved was late and not busy, and so looked faulty. |
 | [Regions constrain copysets, and homes only rank leaders](homes.md) | Our model came to rest because its moves took no time. Simulated nodes did not. |
+| [A range survives the strictest demand of any key that it could hold](survival.md) | We took a range's first key to speak for all of it, and judged zones only among regions. |
 | [Timers follow each link's quickest exchange](distance.md) | Stretching the limits on silence made failover much worse than the stretch. |
 
 ## Testing and measuring

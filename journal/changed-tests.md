@@ -696,3 +696,13 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | The recorder's trials in regions | They go on after a failed wait, so that their record is judged. | As strict: they still fail. |
 | The recorder's new check `lost-region-not-named` | After it had failed, and before it landed, it came to allow 10 s, and any problem if the region is only cut off. | **Looser** than its first draft. The manual promises no more. |
 | The simulator's `finishUpgrade` | Only a folder's rise to the new format counts as the beginning of finalizing. A new folder's rise to the founders' format did too. | As strict wherever finalizing has begun. |
+
+## With one judge of survival
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The simulator's judge of homes, `mayLead`, and its test | A draining node may no longer lead ahead of the first active home. | Stricter |
+| The simulator's audit of survival | It goes by single keys, and judges zones without regions. | Stricter |
+| The placement tests' helper `under` | Its range ends with its rule's prefix. It ran to the end of the keys, which may no longer be confined. | No assertion changed. |
+| `TestARangeDoesNotWaitForAHomeThatIsDraining` | It compares with `errors.Is`, since the obstacle now names a node. | As strict |
+| `TestTheLastNodeOfARegionIsNotSpared…`, `TestANodeOfALostRegionIsNotDrained…` | They ask `CheckLeaving`, which replaced the functions that they asked. | No expectation changed. |

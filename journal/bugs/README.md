@@ -27,7 +27,6 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 [Known issues](../../docs/known-issues.md) lists these for users. Many are mended in part, and each page says what remains.
 Others share [the page on histories that look alike](../histories-alike.md).
 
-- [A range stays away from a home that is short of CPU, and `status --wait` does not say why](busy-home-stays-unled.md)
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
@@ -675,3 +674,18 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A recovered node was advised to start on an empty folder, though it had the only copy of some writes](advice-destroys-only-copy.md)
 - [With regions, `larch status` blamed the wrong side, and some refusals came late or misled](regions-mislead.md)
 - [A restore that was cancelled from elsewhere waited five minutes](cancelled-restore-waits.md)
+
+## Mended since 377cd68f
+
+- [A rule for one store moved other stores into one region](rule-takes-neighbours-along.md)
+- [Keys that no rule matched lay in the range of a confined store](unwritten-keys-stay-confined.md)
+- [After two regions were lost, each range kept one copy](recovered-ranges-keep-one-copy.md)
+- [Going to three replicas beside two emptied disks wedged every range](two-emptied-voters-wedge.md)
+- [With five replicas, a rebuilt node got no vote while another was away](no-vote-beside-dead-voter.md)
+- [Removing a node or changing the replicas silently ended a survival](verbs-end-a-survival.md)
+- [`status --wait` succeeded while one zone had the majority](wait-ignores-zones.md)
+- [A restore put two replicas of a range in one zone](restore-ignores-zones.md)
+- [A `--survive zone` rule in the east barred the removal of a node in the west](zone-rule-bars-removal-elsewhere.md)
+- [One node's `--zone` disabled the admin verbs of the whole cluster](zone-name-disables-verbs.md)
+- [Seven smaller faults of rules, waits and probes](small-faults-of-rules.md)
+- [A range stayed away from a home that was short of CPU, and `status --wait` did not say why](busy-home-stays-unled.md)

@@ -47,7 +47,8 @@ The one wait stays, since a node that hears nobody cannot tell moved keepers fro
   The contract asks for the first home that can lead, and that node could. `larch node drain` refuses such a node, but the simulator's operator goes round that check, and a real cluster gets there if the home's other node dies during a drain.
   Ranking a draining node as no home would have satisfied the judge in one line. We did not try it, since every ordinary drain would then send the node's leaderships to another region until its replicas had moved.
   The judge, `mayLead`, now allows one more state: a leader that is draining, is in an earlier home than any active node, and cannot be spared. With that change alone, the seed passes at `8b157b5b`.
-  `TestOnlyADrainingNodeThatCannotBeSparedMayLeadAheadOfTheFirstActiveHome` shows what it still refuses.
+  `TestOnlyADrainingNodeThatCannotBeSparedMayLeadAheadOfTheFirstActiveHome` showed what it still refused.
+  Later [such a node came to hand over](small-faults-of-rules.md), and that allowance went.
 
 A run that did not settle used to skip the check of its history, which could have hidden a loss. It is now checked, with the requests that were under way as of unknown outcome.
 The test is `TestTheHistoryOfARunThatDoesNotSettleIsJudged`.

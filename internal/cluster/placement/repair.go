@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 )
 
 // Destination returns the copyset that a range which is not Settled should be on: of those that its rules allow, the
@@ -45,23 +46,30 @@ func (v *View) Destination(r *Range) Copyset {
 }
 
 // widen returns r's voters, and any nodes that will make up for those that it lacks. Otherwise a recovered range would
-// have one copy for as long as every copyset has a node that is away.
+// have one copy for as long as every copyset has a node that is away. A voter is as good as lacking if it is down, and
+// an operator wants it gone.
 //
-// If the voters are no majority of what r should have, a worse place is better than none. Otherwise r can wait for the
-// copysets to be mended, and gives up no part of its demand.
+// If the others are no majority of what r should have, or an operator waits, a worse place is better than none.
+// Otherwise r can wait for the copysets to be mended, and gives up no part of its demand.
 func (v *View) widen(r *Range) Copyset {
-	voters, demand := r.StayingVoters(), v.survivability.DemandOf(r.Descriptor)
-	if len(voters) <= v.Fleet.Replicas/2 {
+	widest, demand := r.StayingVoters(), v.survivability.DemandOf(r.Descriptor)
+	isGivenUp := func(id keyspace.NodeID) bool {
+		entry, _ := v.Fleet.Node(id)
+		return v.down(id) && entry.State != directory.Active && len(v.Of(id)) == 0
+	}
+	voters := slices.DeleteFunc(r.StayingVoters(), isGivenUp)
+	if len(voters) <= v.Fleet.Replicas/2 || len(voters) < len(widest) {
 		demand = demand.Binding()
 	}
-	widest := voters
+	fewest := min(len(widest), v.Fleet.Replicas)
 	for wider := voters; len(wider) < v.Fleet.Replicas; {
 		id := v.bestAddition(r, wider)
 		if id == 0 {
 			break
 		}
-		// Only a range that has four voters may stay at four: see fewestVoters.
-		if wider = with(wider, id); len(wider) != 4 && keeps(demand, r, wider) {
+		// No range grows to four voters: see fewestVoters.
+		wider = with(wider, id)
+		if (len(wider) == fewest || len(wider) > fewest && len(wider) != 4) && keeps(demand, r, wider) {
 			widest = wider
 		}
 	}

@@ -31,6 +31,7 @@ func TestRepairNeverWedges(t *testing.T) {
 		{places: "/a /a /a /a /a /a"}, {places: "/a /a /b /b /c /c"}, {places: "/a /a /a /b /c"},
 		{places: "e/ e/ c/ w/ w/"}, {places: "e/ e/ c/ c/ w/ w/"}, {places: "e/a e/b e/c c/ w/"},
 		{places: "e/ e/ c/ c/ w/ n/"}, {"e/ e/ c/ c/ w/ w/", homeIn("w", "c")}, {"e/a e/b e/c w/a w/b", homeIn("w")},
+		{places: "/a /a /b /b /c /c-"}, {places: "e/ e/ c/ w/ w/ w/-"},
 		{"e/a e/a e/b e/b e/c w/", keptIn("e")}, {"e/a e/b e/c e/c c/ w/", keptIn("e")},
 	} {
 		for _, replicas := range []int{3, 5} {
@@ -38,7 +39,10 @@ func TestRepairNeverWedges(t *testing.T) {
 			states := 1
 			for _, place := range strings.Fields(c.places) {
 				region, zone, _ := strings.Cut(place, "/")
-				f = joined(f, zone)
+				zone, isDraining := strings.CutSuffix(zone, "-")
+				if f = joined(f, zone); isDraining {
+					f.Nodes[len(f.Nodes)-1].State = directory.Draining
+				}
 				f.Nodes[len(f.Nodes)-1].Region, states = region, states*parts
 			}
 			if !c.placement.IsZero() {
@@ -92,8 +96,16 @@ func checkRepair(l *Layout, state int) error {
 		return fmt.Errorf("%s keeps a broken member", story)
 	}
 	// No node that is up may be left over if it could fill an empty place. Three voters stay three unless two can.
-	spare := slices.DeleteFunc(slices.Clone(up), func(id keyspace.NodeID) bool { return slices.Contains(voters, id) })
+	spare := slices.DeleteFunc(slices.Clone(up), func(id keyspace.NodeID) bool {
+		return slices.Contains(voters, id) || Spares(l.Fleet, id)
+	})
 	for _, first := range spare {
+		for _, leaver := range voters {
+			replaced := with(without(voters, leaver), first)
+			if v.down(leaver) && Spares(l.Fleet, leaver) && len(voters) == l.Fleet.Replicas && demand.Binding().Check(replaced) == nil {
+				return fmt.Errorf("%s could be %v", story, replaced)
+			}
+		}
 		for _, second := range spare {
 			more := slices.Compact(with(with(voters, first), second))
 			if len(more) <= l.Fleet.Replicas && len(more) != 4 && demand.Check(more) == nil {
@@ -101,7 +113,7 @@ func checkRepair(l *Layout, state int) error {
 			}
 		}
 	}
-	if len(voters) == 1 && len(up) > 1 {
+	if len(voters) == 1 && len(spare) > 0 {
 		return fmt.Errorf("%s has one copy", story)
 	}
 	if len(up) == len(l.Fleet.Nodes) && (!v.Settled(r) || demand.Check(voters) != nil) {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"net/http"
@@ -339,4 +340,33 @@ func TestChaosAttachesToASecureCluster(t *testing.T) {
 	c := startSecure(t)
 	credentials := " --certs " + c.ca + " --token " + c.token("chaos --role admin")
 	c.verb("chaos --duration 8s --rate 1000 --id-window 10m --min-faults 0 --dir " + t.TempDir() + credentials).prints()
+}
+
+func TestARevokedTokensHTTPConnectionIsClosed(t *testing.T) {
+	t.Parallel()
+	c := startSecureOf(t, 1)
+	token, web := c.token("scraper --role read"), &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls(c.ca)}}
+	defer web.CloseIdleConnections()
+	scrape := func() *http.Response {
+		request, err := http.NewRequestWithContext(bounded(t), "GET", "https://"+c.Node(0).HTTP+"/metrics", nil)
+		must(t, err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		reply, err := web.Do(request)
+		must(t, err)
+		defer reply.Body.Close()
+		_, err = io.Copy(io.Discard, reply.Body)
+		must(t, err)
+		return reply
+	}
+	var reply *http.Response
+	eventually(t, func() error { // a slow revocation can outlast an idle connection, so try again with a new token
+		if reply = scrape(); reply.StatusCode == http.StatusOK {
+			c.verb("token revoke scraper --certs " + c.admin).prints("Revoked")
+			if reply = scrape(); reply.StatusCode == http.StatusUnauthorized && reply.Close {
+				return nil
+			}
+			token = c.token("scraper --role read")
+		}
+		return fmt.Errorf("the reply is %v, and closes its connection: %v", reply.Status, reply.Close)
+	})
 }

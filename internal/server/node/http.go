@@ -90,17 +90,24 @@ func (n *node) newHTTPServer() *http.Server {
 	}
 }
 
-type askedKey struct{}
+// httpPast is what has happened on one HTTP connection.
+type httpPast struct{ hasAsked, hasHadGoodToken atomic.Bool }
 
-// noteRequests returns a connection's context, for isFirstRequest.
+type httpPastKey struct{}
+
+// noteRequests returns a connection's context, for pastOf.
 func noteRequests(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, askedKey{}, new(atomic.Bool))
+	return context.WithValue(ctx, httpPastKey{}, new(httpPast))
 }
 
-// isFirstRequest is true once for each connection.
-func isFirstRequest(r *http.Request) bool {
-	asked, ok := r.Context().Value(askedKey{}).(*atomic.Bool)
-	return ok && !asked.Swap(true)
+// pastOf returns the past of a request's connection. One that has not come through noteRequests counts as having asked.
+func pastOf(r *http.Request) *httpPast {
+	past, isNoted := r.Context().Value(httpPastKey{}).(*httpPast)
+	if !isNoted {
+		past = new(httpPast)
+		past.hasAsked.Store(true)
+	}
+	return past
 }
 
 // guardHost keeps web pages out of a port that only loopback protects. A site can have its name lead

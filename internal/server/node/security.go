@@ -224,7 +224,7 @@ func permitWithin(grant auth.Grant, credential command.Credential) clientapi.Per
 func (s *security) guardHTTP(next http.Handler) http.Handler {
 	strangers := slowclient.Throttle{MaxWait: maxHTTPConnections * strangerInterval}
 	takeTurn := func(r *http.Request) {
-		if !isFirstRequest(r) { // a probe that waited could be displaced meanwhile
+		if pastOf(r).hasAsked.Swap(true) { // a probe that waited could be displaced meanwhile
 			strangers.Wait(strangerInterval)
 		}
 	}
@@ -252,11 +252,15 @@ func (s *security) guardHTTP(next http.Handler) http.Handler {
 		if errors.Is(err, auth.ErrUnsure) {
 			http.Error(w, "TRYAGAIN "+err.Error(), http.StatusServiceUnavailable)
 		} else if err != nil {
+			if pastOf(r).hasHadGoodToken.Load() { // a revocation closes the token's connections
+				w.Header().Set("Connection", "close")
+			}
 			w.Header().Set("WWW-Authenticate", `Basic realm="Larch: give a token as the password"`)
 			http.Error(w, "NOAUTH "+err.Error(), http.StatusUnauthorized)
 		} else if err := grant.Require(needs); err != nil {
 			http.Error(w, "NOPERM "+err.Error(), http.StatusForbidden)
 		} else {
+			pastOf(r).hasHadGoodToken.Store(true)
 			next.ServeHTTP(w, r)
 		}
 	})
