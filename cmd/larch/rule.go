@@ -116,7 +116,7 @@ func (c *ruleSetCmd) Run(ctx context.Context) error {
 			fmt.Fprint(stdout, noteOnSecondHome(after.At(r.Prefix).Placement))
 		}
 		if view.MatchesNoKey {
-			fmt.Fprintf(stdout, "No key matches %s yet, so the rule does nothing until one is written.\n", legible(r.Prefix))
+			fmt.Fprintf(stdout, "No key matches %s yet, so the rule does nothing for now.\n", legible(r.Prefix))
 		}
 	})
 }

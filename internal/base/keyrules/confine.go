@@ -31,8 +31,8 @@ func (s Set) Of(span keyspace.Span) Placement {
 	return p
 }
 
-// RangeAt returns the settings of a short range that begins at a key. They are the key's own, except that the key is not
-// confined if a star could give the keys just after it another placement. Such keys differ only in whether a slash
+// RangeAt returns the settings of a short range that begins at a key. They are the key's own, except that the key is
+// not confined if a star could give the keys just after it another placement. Such keys differ only in whether a slash
 // follows, so no range could part them.
 func (s Set) RangeAt(key string) Settings {
 	settings := s.At(key)

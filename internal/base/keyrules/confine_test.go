@@ -28,7 +28,8 @@ func TestConfinedKeysAreCutFromAllOthersThatCouldBeWritten(t *testing.T) {
 	keys := strings.Fields("s/1/a s/2/a s/2/z s/index")
 	for want, s := range map[string]Set{
 		"s/1/ s/10 s/2/ s/20": NewSet(Rule{Prefix: "s/*/", Placement: east}),
-		"s0":                  NewSet(Rule{Prefix: "s/", Placement: east}, Rule{Prefix: "s/*/", Placement: home("east")}),
+		"s0": NewSet(
+			Rule{Prefix: "s/", Placement: east}, Rule{Prefix: "s/*/", Placement: home("east")}),
 		"s/1/ s/1/log/ s/2/ s/2/log/ s/2/log0 s/20": NewSet(
 			Rule{Prefix: "s/", Placement: east}, Rule{Prefix: "s/*/log/", Placement: region}),
 	} {
@@ -76,7 +77,8 @@ func TestNoRangeIsConfinedUnlessEveryKeyThatItCouldHoldIs(t *testing.T) {
 					break
 				}
 				if own := s.At(key).ConfinedTo(); region != "" && own != region || !listed[own] {
-					t.Fatalf("%+v: %q is confined to %q, and %q to %q; listed are %v", s.Rules(), span, region, key, own, listed)
+					t.Fatalf("%+v: %q is confined to %q, and %q to %q; listed are %v",
+						s.Rules(), span, region, key, own, listed)
 				}
 				if needed.Count == 0 && slices.Contains(written, key) && s.RangeAt(key).ConfinedTo() != region {
 					t.Fatalf("%+v: %q needs no cut, and keeps %q from its region", s.Rules(), span, key)
@@ -87,7 +89,8 @@ func TestNoRangeIsConfinedUnlessEveryKeyThatItCouldHoldIs(t *testing.T) {
 				if edge <= span.Start || !span.Contains(edge) || len(spans) > 1000 {
 					t.Fatalf("%+v: %q would be cut at %q", s.Rules(), span, edge)
 				}
-				spans = append(spans, keyspace.Span{Start: span.Start, End: edge}, keyspace.Span{Start: edge, End: span.End})
+				spans = append(spans,
+					keyspace.Span{Start: span.Start, End: edge}, keyspace.Span{Start: edge, End: span.End})
 			} else if region != "" {
 				confinedRanges++
 			}

@@ -129,7 +129,8 @@ func (d Demand) Check(voters []keyspace.NodeID) error {
 		}
 	}
 	if d.MajorityIn != "" && inRegion[d.MajorityIn] <= minority {
-		return fmt.Errorf("most of its voters are outside its home %q, so the other region's loss would stop it", d.MajorityIn)
+		return fmt.Errorf("most of its voters are outside its home %q, so the other region's loss would stop it",
+			d.MajorityIn)
 	}
 	return nil
 }

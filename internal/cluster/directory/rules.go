@@ -38,7 +38,8 @@ func (f *Fleet) InheritRules(others keyrules.Set) (_ keyrules.Set, notes []strin
 	inherited := *f
 	take := func(r keyrules.Rule) error {
 		next, err := inherited.Rules.With(r)
-		if err = cmp.Or(err, inherited.CheckRuleChange(next, r.Prefix)); err != nil && !errors.Is(err, ErrSurvivesLess) {
+		err = cmp.Or(err, inherited.CheckRuleChange(next, r.Prefix))
+		if err != nil && !errors.Is(err, ErrSurvivesLess) {
 			return err
 		}
 		inherited.Rules = next

@@ -186,7 +186,9 @@ func (f *Fleet) Shortfalls() (all []Shortfall) {
 		})
 	}
 	if f.RulesErr != nil {
-		all = append(all, Shortfall{Why: f.RulesErr.Error(), Advice: "set them all again, the first with --survive-less"})
+		all = append(all, Shortfall{
+			Why: f.RulesErr.Error(), Advice: "set them all again, the first with --survive-less",
+		})
 	}
 	s := f.Survivability()
 	regions := s.regions
@@ -199,7 +201,8 @@ func (f *Fleet) Shortfalls() (all []Shortfall) {
 	for _, r := range f.Rules.Rules() {
 		if why := s.checkMajorityAtHome(r.Placement); why != nil {
 			all = append(all, Shortfall{
-				Why: fmt.Sprintf("for the rule for %q, %v", r.Prefix, why), Advice: "add nodes there, or change the rule",
+				Why:    fmt.Sprintf("for the rule for %q, %v", r.Prefix, why),
+				Advice: "add nodes there, or change the rule",
 			})
 			break
 		}

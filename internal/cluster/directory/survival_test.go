@@ -114,7 +114,8 @@ func marked(replicas int, places string) *Fleet {
 
 func TestAChangeThatWouldEndASurvivalIsRefused(t *testing.T) {
 	inEast := keyrules.Rule{Prefix: "a/", Placement: keyrules.Placement{Home: []string{"e"}}}
-	confined := keyrules.Rule{Prefix: "a/", Placement: keyrules.Placement{Home: []string{"e"}, Survive: keyrules.SurviveZone}}
+	confined := inEast
+	confined.Survive = keyrules.SurviveZone
 	inWest := keyrules.Rule{Prefix: "b/", Placement: keyrules.Placement{Home: []string{"w"}}}
 	leave := func(f *Fleet) error { return f.CheckLeaving(1) }
 	grow := func(f *Fleet) error { return f.CheckReplicas(5) }
@@ -145,7 +146,8 @@ func TestAChangeThatWouldEndASurvivalIsRefused(t *testing.T) {
 		f := marked(c.replicas, c.places)
 		f.Rules = keyrules.NewSet(c.rules...)
 		err := c.change(f)
-		if (err == nil) != (c.why == "") || err != nil && !(errors.Is(err, ErrSurvivesLess) && strings.Contains(err.Error(), c.why)) {
+		if (err == nil) != (c.why == "") || err != nil && !errors.Is(err, ErrSurvivesLess) ||
+			!strings.Contains(fmt.Sprint(err), c.why) {
 			t.Errorf("%d replicas on %s: got %v, want %q", c.replicas, c.places, err, c.why)
 		}
 	}

@@ -241,7 +241,8 @@ func TestADrainingNodeThatCannotBeSparedGivesUpItsLeaderships(t *testing.T) {
 	f := ruled(regionalFleet(3, 1, 1, 1), homeIn("west", "central"))
 	f.Nodes[2].State = directory.Draining
 	v, r := wholeView(f, 3), under(0, Copyset{1, 2, 3})
-	if to := NewBalancer(v).Homeward(r, func(keyspace.NodeID) bool { return true }); to != 2 || v.Misplacement(r) == nil {
+	to := NewBalancer(v).Homeward(r, func(keyspace.NodeID) bool { return true })
+	if to != 2 || v.Misplacement(r) == nil {
 		t.Errorf("the range would be led by n%d, and has the obstacle %v", to, v.Misplacement(r))
 	}
 }

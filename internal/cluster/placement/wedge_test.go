@@ -102,7 +102,8 @@ func checkRepair(l *Layout, state int) error {
 	for _, first := range spare {
 		for _, leaver := range voters {
 			replaced := with(without(voters, leaver), first)
-			if v.down(leaver) && Spares(l.Fleet, leaver) && len(voters) == l.Fleet.Replicas && demand.Binding().Check(replaced) == nil {
+			isGivenUp := v.down(leaver) && Spares(l.Fleet, leaver)
+			if isGivenUp && len(voters) == l.Fleet.Replicas && demand.Binding().Check(replaced) == nil {
 				return fmt.Errorf("%s could be %v", story, replaced)
 			}
 		}

@@ -80,8 +80,8 @@ func (v *mover) repair(led []*ledRange) {
 	v.plans = slices.Concat(ranked[:]...)
 }
 
-// destinationOf returns the copyset to which a range must move, or nil if it may stay. A repair never waits for a split.
-// A move for a rule does, since it would take along keys that the rule does not match.
+// destinationOf returns the copyset to which a range must move, or nil if it may stay. A repair never waits for a
+// split. A move for a rule does, since it would take along keys that the rule does not match.
 func (v *mover) destinationOf(w *ledRange) placement.Copyset {
 	if v.view.Settled(&w.Range) {
 		return v.view.Refuge(&w.Range)

@@ -51,7 +51,9 @@ func TestEveryKeySurvivesWhatItsRulesSayAtAnyMoment(t *testing.T) {
 			for _, key := range writtenKeys {
 				c.put(key, 1)
 			}
-			operations := []func(){c.changeRule, c.changeRule, c.changeRule, c.drainOrActivate, c.resize, c.splitAnywhere}
+			operations := []func(){
+				c.changeRule, c.changeRule, c.changeRule, c.drainOrActivate, c.resize, c.splitAnywhere,
+			}
 			if !hasRegions {
 				operations = append(operations[3:], c.drainOrActivate)
 			}
@@ -101,7 +103,8 @@ func (c *trial) drainOrActivate() {
 	id := c.Machines[c.dice.IntN(len(c.Machines))].ID
 	c.operate(func(m *core.Member, done func(error)) {
 		fleet := m.Directory.Fleet()
-		active := slices.DeleteFunc(slices.Clone(fleet.Nodes), func(n directory.Node) bool { return n.State != directory.Active })
+		isLeaving := func(n directory.Node) bool { return n.State != directory.Active }
+		active := slices.DeleteFunc(slices.Clone(fleet.Nodes), isLeaving)
 		state := directory.Active
 		if n, _ := fleet.Node(id); n.State == state && len(active) > fleet.Replicas && fleet.CheckLeaving(id) == nil {
 			state = directory.Draining
@@ -138,14 +141,15 @@ func (c *trial) awaitRules() {
 	}
 }
 
-// loseDomain kills a zone or a region. Every key must be served, unless one of its rules has confined it to that region.
+// loseDomain kills a zone or a region. Every key must be served, unless a rule has confined it to that region.
 func (c *trial) loseDomain(isRegion bool) {
 	victim, domainOf := c.Machines[c.dice.IntN(len(c.Machines))], (*cluster.Machine).Zone
 	if isRegion {
 		victim, domainOf = c.Machines[c.dice.IntN(4)], (*cluster.Machine).Region // half of the time the east
 	}
 	c.t.Logf("%s is lost", domainOf(victim))
-	lost := slices.DeleteFunc(slices.Clone(c.Machines), func(m *cluster.Machine) bool { return domainOf(m) != domainOf(victim) })
+	isElsewhere := func(m *cluster.Machine) bool { return domainOf(m) != domainOf(victim) }
+	lost := slices.DeleteFunc(slices.Clone(c.Machines), isElsewhere)
 	for _, m := range lost {
 		m.Kill()
 	}

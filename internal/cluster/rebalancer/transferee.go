@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
@@ -69,6 +70,10 @@ func (r *receiver) isForBalance(from keyspace.NodeID, o message) bool {
 	}
 	status, isHeld := r.cfg.Host.Replica(o.rangeID)
 	fleet := r.cfg.Directory.Fleet()
+	// A node that is draining and cannot be spared must be rid of all its leaderships.
+	if sender, _ := fleet.Node(from); sender.State == directory.Draining {
+		return false
+	}
 	return !isHeld || fleet.HomeRank(status.Range, r.cfg.Node) >= fleet.HomeRank(status.Range, from)
 }
 

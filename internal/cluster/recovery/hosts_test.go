@@ -14,7 +14,8 @@ func TestANewRangeHasAMemberInEachZone(t *testing.T) {
 	threeReplicas := command.Record{Name: "settings", Epoch: 1, Value: string(wire.Int(wire.Int(nil, 3), 0))}
 	c := &census{directory: directory.Merge([]command.Record{threeReplicas})}
 	for i := range 6 {
-		c.reports = append(c.reports, &Report{Node: directory.Node{ID: keyspace.NodeID(i + 1), Zone: fmt.Sprint(i / 2)}})
+		n := directory.Node{ID: keyspace.NodeID(i + 1), Zone: fmt.Sprint(i / 2)}
+		c.reports = append(c.reports, &Report{Node: n})
 	}
 	for n := range 20 {
 		zones := map[string]bool{}

@@ -141,7 +141,8 @@ func TestTheLastNodeOfAZoneOrARegionLeavesOnlyIfThatIsMeant(t *testing.T) {
 			c.verb(remove + " --survive-less --timeout 2m").prints("is removed")
 			c.verb(remove).prints("is removed")
 			c.Node(2).Kill()
-			c.verb("status --wait 2m").prints(map[string]string{"zone": "One zone has most", "region": "3 of 3 nodes"}[domain])
+			says := map[string]string{"zone": "One zone has most", "region": "3 of 3 nodes"}
+			c.verb("status --wait 2m").prints(says[domain])
 		})
 	}
 }
@@ -151,7 +152,8 @@ func TestStatusNamesTheRangesThatOneZoneHasMostOf(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 4, Zones: 3, Flags: []string{"--replace-after", "2s"}})
 	c.Node(2).Kill()
 	c.awaitStatus("a crowded range", func(s adminclient.Status) bool {
-		return slices.ContainsFunc(s.Troubled, func(t adminclient.Trouble) bool { return strings.Contains(t.Why, `the zone "zone1"`) })
+		isCrowded := func(t adminclient.Trouble) bool { return strings.Contains(t.Why, `the zone "zone1"`) }
+		return slices.ContainsFunc(s.Troubled, isCrowded)
 	})
 	c.Node(2).Zone = "" // it keeps the one that it had
 	must(t, c.Node(2).Start(t.Context()))

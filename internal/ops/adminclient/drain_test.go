@@ -74,7 +74,8 @@ func TestANodeOfALostRegionIsNotDrainedUntilAnotherCanTakeItsPlace(t *testing.T)
 		for i, region := range []string{"east", "central", "west", "east", "central", "west", successor} {
 			r.nodes[uint32(i+1)].Region, r.nodes[uint32(i+1)].State = region, "active"
 		}
-		if why := fmt.Sprint(r.fleet().CheckLeaving(3)); strings.Contains(why, "no other node of the region west is up") != isRefused {
+		why := fmt.Sprint(r.fleet().CheckLeaving(3))
+		if strings.Contains(why, "no other node of the region west is up") != isRefused {
 			t.Errorf("with a new node in the %s: %q", successor, why)
 		}
 		if why := r.fleet().CheckLeaving(1); why != nil {

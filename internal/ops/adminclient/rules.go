@@ -144,7 +144,8 @@ func (r *roster) addRuleProgress(s *Status, unled int) {
 // intersect returns the keys that lie in both of two lists of spans. The spans of the first list, and of the result,
 // ascend and do not overlap.
 func intersect(ascending, others []keyspace.Span) (both []keyspace.Span) {
-	others = slices.SortedFunc(slices.Values(others), func(a, b keyspace.Span) int { return cmp.Compare(a.Start, b.Start) })
+	byStart := func(a, b keyspace.Span) int { return cmp.Compare(a.Start, b.Start) }
+	others = slices.SortedFunc(slices.Values(others), byStart)
 	for len(ascending) > 0 && len(others) > 0 {
 		a, b := ascending[0], others[0]
 		common := keyspace.Span{Start: max(a.Start, b.Start), End: a.End}

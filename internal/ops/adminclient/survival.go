@@ -14,7 +14,9 @@ func (r *roster) fleet() *directory.Fleet {
 	f, unable := &directory.Fleet{Settings: directory.Settings{Replicas: r.wanted}}, r.unable(0)
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		entry := r.nodes[id]
-		n := directory.Node{ID: keyspace.NodeID(id), Region: entry.Region, Zone: entry.Zone, Dispensable: entry.Dispensable}
+		n := directory.Node{
+			ID: keyspace.NodeID(id), Region: entry.Region, Zone: entry.Zone, Dispensable: entry.Dispensable,
+		}
 		if n.Gone = slices.Contains(unable, id); entry.State != directory.Active.String() {
 			n.State = directory.Draining
 		}

@@ -25,7 +25,9 @@ func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateReq
 	if request.Turn <= 0 {
 		return nil, refusal(errUnknownRequest)
 	}
-	turn := directory.Turn{Number: request.Turn, Node: keyspace.NodeID(request.Node), State: directory.State(request.State)}
+	turn := directory.Turn{
+		Number: request.Turn, Node: keyspace.NodeID(request.Node), State: directory.State(request.State),
+	}
 	reply := &adminpb.NodeStateReply{}
 	err = await(ctx, func(done func(error)) {
 		setState(m, turn, request.SurviveLess, func(err error) {

@@ -197,7 +197,8 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 		if n.State != directory.Removed {
 			reply.Nodes = append(reply.Nodes, encodeNode(n))
 		} else {
-			reply.RemovedAddrs, reply.RemovedIds = append(reply.RemovedAddrs, n.Addr), append(reply.RemovedIds, uint32(n.ID))
+			reply.RemovedAddrs = append(reply.RemovedAddrs, n.Addr)
+			reply.RemovedIds = append(reply.RemovedIds, uint32(n.ID))
 		}
 	}
 	if request.WithRanges {

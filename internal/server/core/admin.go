@@ -43,7 +43,8 @@ func (m *Member) SetStateIf(
 			done(err)
 			return
 		}
-		m.Directory.UpdateNodeIf(guard, node, func(n *directory.Node) { n.State, n.Dispensable = state, isDispensable }, done)
+		change := func(n *directory.Node) { n.State, n.Dispensable = state, isDispensable }
+		m.Directory.UpdateNodeIf(guard, node, change, done)
 	})
 }
 

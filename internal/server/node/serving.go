@@ -50,9 +50,11 @@ func (n *node) notServing() error {
 	return nil
 }
 
-// sampleOf returns ranges that are spread over the directory's list, and some more of those that are confined to a node's
-// region. The latter go on serving while that region is cut off, however few of all ranges they are.
-func sampleOf(fleet *directory.Fleet, ranges []*keyspace.Descriptor, self keyspace.NodeID) (sample []*keyspace.Descriptor) {
+// sampleOf returns ranges that are spread over the directory's list, and some more of those that are confined to a
+// node's region. The latter go on serving while that region is cut off, however few of all ranges they are.
+func sampleOf(
+	fleet *directory.Fleet, ranges []*keyspace.Descriptor, self keyspace.NodeID,
+) (sample []*keyspace.Descriptor) {
 	ranges = slices.DeleteFunc(ranges, (*keyspace.Descriptor).IsDirectory)
 	entry, _ := fleet.Node(self)
 	confined := slices.DeleteFunc(slices.Clone(ranges), func(d *keyspace.Descriptor) bool {

@@ -12,7 +12,8 @@ import (
 )
 
 func TestAProbeReadsARangeThatIsConfinedToTheNodesRegion(t *testing.T) {
-	rule := keyrules.Rule{Prefix: "007", Placement: keyrules.Placement{Home: []string{"east"}, Survive: keyrules.SurviveZone}}
+	inEast := keyrules.Placement{Home: []string{"east"}, Survive: keyrules.SurviveZone}
+	rule := keyrules.Rule{Prefix: "007", Placement: inEast}
 	fleet := &directory.Fleet{Nodes: []directory.Node{{ID: 1, Region: "east"}}, Rules: keyrules.NewSet(rule)}
 	var ranges []*keyspace.Descriptor
 	for i := range 900 {
