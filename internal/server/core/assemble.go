@@ -59,7 +59,7 @@ func assemble(c *Core) (*Member, error) {
 		Runtime: rt, Ticks: m.Ticks, Links: m.Links, Self: m.Node, Removed: func() bool { return m.Removed(m.Node) },
 	})
 	m.Ticker = ticker.New(ticker.Config{
-		Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.leadsDirectory,
+		Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.keepsTicks,
 		Format: func() formats.Version { return m.Directory.Formats().Active },
 	})
 	m.Ticker.Learn(m.Directory.Record(ticker.RecordName))
@@ -93,7 +93,9 @@ func assemble(c *Core) (*Member, error) {
 		Wanted: func() int { return m.Directory.Fleet().Replicas },
 	})
 
+	m.mender = m.newMender(cfg.Logger)
 	m.Directory.OnChange(m.learn)
+	m.learnOfMend()
 	m.learnNodes()
 	for _, d := range m.Directory.Ranges() {
 		m.learnRange(d)
