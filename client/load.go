@@ -72,6 +72,10 @@ func (op Op) FirstLoad() Op { return op.loadMarked(command.FirstLoad) }
 // each such StockLoad has an event. So larch undo cannot tell which keys another program's QuietLoad has counted.
 func (op Op) QuietLoad() Op { return op.loadMarked(command.QuietLoad) }
 
+// KnownLoad is for larch import too. It is a QuietLoad that refuses, with ErrMismatch, each key that holds nothing.
+// A range ignores it before format 12.
+func (op Op) KnownLoad() Op { return op.loadMarked(command.KnownLoad) }
+
 func (op Op) loadMarked(mark int64) Op {
 	if op.command.Op == command.StockLoad {
 		op.command.N = mark

@@ -98,7 +98,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 	forbidden := errors.Is(err, client.ErrForbidden) || errors.Is(err, adminclient.ErrForbidden)
 	switch {
 	case forbidden, errors.Is(err, bulk.ErrOtherRecord), errors.Is(err, bulk.ErrRecordMayBeLost),
-		errors.Is(err, bulk.ErrBeganBeforeLoss):
+		errors.Is(err, bulk.ErrBeganBeforeLoss), errors.Is(err, bulk.ErrBadSettledKey):
 		// The same command would fare no better.
 	case err != nil && c.Again && outcome.Begun:
 		// This run or another may have finished it, and the same command would then start afresh.

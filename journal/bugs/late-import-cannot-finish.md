@@ -19,7 +19,8 @@ We first did so in every range, which [undid sales](rerun-after-recover-undoes-s
 `TestKnownIssueALateImportCannotFinish` and `TestKnownIssueAnImportCannotFinishWhereARecoveryMayHaveLostWrites` are expected to fail.
 
 An independent review of backups found the same after a restore whose base is from before `larch upgrade finalize`, though the import began later.
-A restore judges by its base's format whether deadlines go on. That lasts until the next base, and no fix was tried.
+A restore judged by its base's format whether deadlines go on. **That is mended:** it goes by the latest format that the range's history names.
+`TestADeadlineOutlastsARestoreWhoseBaseIsOlderThanTheUpgrade` shows it.
 
 Where a recovery may have lost writes, the rerun now [sets nothing at all](../import-is-told-or-refuses.md#after-a-recovery), and says why. It used to set the unclaimed rows and name those in doubt,
 but said nothing of the rows that it had passed, which may be lost too.

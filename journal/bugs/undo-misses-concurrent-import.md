@@ -14,3 +14,5 @@ running, and the skip says which key to delete if it was abandoned earlier. An i
 **Later made exact in time.** The first row that each load confirms now has an event. An import with blocks in doubt counts only if it has had an event since the undone one began,
 so an abandoned feed bars nothing. That event may lie before the undone import's keys, so the undo reads the feed from the other's first key. In keys it is still not exact:
 all those within the bounds of a later import are skipped, and named.
+
+[That was narrowed](undo-skips-keys-of-no-later-import.md) too.

@@ -70,7 +70,7 @@ const (
 	// It takes the rows up to the end of that key's range.
 	// ID, If, M, Force → N (rows taken), Value (see RowCode and RowShort).
 	// With IfInTime, M is a deadline, which is a tick. The id is remembered until then, and later the load is Expired.
-	// N is FirstLoad, QuietLoad or zero. From format 11, the counts of a forced load may be negative.
+	// N is FirstLoad, QuietLoad, KnownLoad or zero. From format 11, the counts of a forced load may be negative.
 	StockLoad Op = 37
 
 	Extend   Op = 38 // ID (hold), M (ttl in ms)

@@ -20,6 +20,10 @@ const FirstLoad = 1
 // right, only the first gets an event. In format 9 every load is so, and the mark is ignored.
 const QuietLoad = 2
 
+// KnownLoad marks a QuietLoad that creates no key: a row whose key holds nothing is refused with Mismatch.
+// Before format 12 the mark is ignored, and the load is not quiet either.
+const KnownLoad = 3
+
 // AppendLoadRow adds a row to the Value of a StockLoad.
 func AppendLoadRow(b []byte, key string, count int64) []byte {
 	return wire.Int(wire.Bytes(b, key), count)

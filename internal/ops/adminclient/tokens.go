@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 )
@@ -144,6 +145,9 @@ func (c *Client) putToken(ctx context.Context, name, record string) (*tokenChang
 
 // leavers returns the nodes that were given up, or were removed and are not retired, in order.
 func (t *tokenChange) leavers() (leavers []Leaver) {
+	if slices.Contains(t.reply.Strays, uint32(directory.UnknownStrays)) {
+		leavers = append(leavers, Leaver{ID: directory.UnknownStrays, GivenUp: true})
+	}
 	for _, node := range slices.Sorted(maps.Keys(t.nodes)) {
 		givenUp := slices.Contains(t.reply.Strays, node)
 		if givenUp || t.removed(node) && !slices.Contains(t.reply.Retired, node) {

@@ -81,3 +81,17 @@ func TestFormat9NeverRestoresACallersSecondWriteWithoutItsFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadlineOutlastsARestoreWhoseBaseIsOlderThanTheUpgrade(t *testing.T) {
+	s := newSourceOf(t, 0, formats.V9)
+	reading := ticks.Founding(time.Minute)
+	s.tell(reading, ticks.Peg{})
+	s.takeBase(s.pass)
+	s.pass()
+	s.admin(s.owner("a"), logentry.AdminCommand{Kind: logentry.Upgrade, Format: formats.V10})
+	s.pass()
+	s.seal()
+	if left := s.restore(time.Time{}).owner("a").Meta().Reprieve; !left.Covers(reading.Now.Add(24 * time.Hour)) {
+		t.Errorf("only the deadlines %v go on", left)
+	}
+}

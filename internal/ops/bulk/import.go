@@ -67,7 +67,7 @@ func (o *Outcome) Settled() int64 { return o.Earlier + o.Imported + o.Doubtful +
 type importer struct {
 	cluster *client.Client
 	source  *Source
-	record  *record // the senders only read its ID, Until, First and blocks
+	record  *record // the senders only read its ID, Until, First, refusesNewKeys and blocks
 	Options
 
 	mu       sync.Mutex
@@ -233,6 +233,8 @@ func (m *importer) load(p packedRows) (client.Result, error) {
 	op := client.StockLoadUntil(nil, m.record.ID, m.record.Until).WithPackedCounts(p.counts, p.last).Force().QuietLoad()
 	if m.record.First {
 		op = op.FirstLoad()
+	} else if m.record.refusesNewKeys {
+		op = op.KnownLoad()
 	}
 	for {
 		res, err := sendRows(context.Background(), m.cluster, op, p.rows)
@@ -324,6 +326,7 @@ const (
 	short       reason = "short"
 	tooMuchHeld reason = "held" // in the records of builds that did not force
 	plainValue  reason = "plain"
+	deleted     reason = "deleted"
 	tooLate     reason = "late"
 )
 
@@ -331,6 +334,7 @@ var reasonTexts = map[reason]string{
 	short:       "is short: more is held than this count",
 	tooMuchHeld: "had more held than this count, and was not set",
 	plainValue:  "holds a plain value, not stock",
+	deleted:     "has been deleted since the import began, and was not created again",
 	tooLate:     "was on its way too long ago to tell whether it arrived, and was left as it is",
 }
 
@@ -342,8 +346,11 @@ func (why reason) about(r row) LineError {
 }
 
 func whyRefused(err error) reason {
-	if errors.Is(err, client.ErrWrongType) {
+	switch {
+	case errors.Is(err, client.ErrWrongType):
 		return plainValue
+	case errors.Is(err, client.ErrMismatch):
+		return deleted
 	}
 	return ""
 }

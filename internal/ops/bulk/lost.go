@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
@@ -24,6 +25,7 @@ var (
 	ErrBeganBeforeLoss = errors.New("an import of this file began before a recovery that may have lost some of its rows " +
 		"or of its record. Nothing was set, since a second run could undo the sales since the first. " +
 		"Count those keys again or, if the file's counts are still current, run it with --again and no --id")
+	ErrBadSettledKey = errors.New("the key " + keyspace.ImportsSettledKey + " must hold the number of a recovery")
 )
 
 // losses is what the cluster says of the recoveries that may have lost the records of imports.
@@ -49,7 +51,15 @@ func readSettled(ctx context.Context, cluster *client.Client) (int64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("looking for a recovery since an earlier import: %w", err)
 	}
-	word, _ := strconv.ParseInt(string(res.Value), 10, 64)
+	if !res.Found {
+		return 0, nil
+	}
+	// It may have replaced the only note of a loss, so what cannot be read must not pass for none.
+	word, err := strconv.ParseInt(strings.TrimSpace(string(res.Value)), 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%w: it holds %.40q. Put back the number that larch import showed, or delete the key "+
+			"if no import from before a recovery will be run again", ErrBadSettledKey, res.Value)
+	}
 	return word, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
 )
@@ -231,5 +232,15 @@ func TestAnUndoThatARecoveryHasStoppedIsListedThoughNothingIsLost(t *testing.T) 
 	listed, _, err := AtRisk(t.Context(), restored.Client, []string{""})
 	if len(listed) != 1 || listed[0].Name != "half" || !listed[0].Undoing || err != nil {
 		t.Errorf("once it cannot: %+v, %v", listed, err)
+	}
+}
+
+func TestAWordOnARecoveryThatCannotBeReadIsNotTakenForNone(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	_, err := s.Do(t.Context(), client.Set(keyspace.ImportsSettledKey, []byte("one")))
+	s.must(err)
+	if _, err := Import(t.Context(), s.Client, checked(t, "a,1\n"), Options{}); !errors.Is(err, ErrBadSettledKey) {
+		t.Errorf("the import ends with %v", err)
 	}
 }

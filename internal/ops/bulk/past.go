@@ -21,6 +21,8 @@ type origin struct {
 	Rows  int64     `json:"rows"`
 	First []byte    `json:"first"` // of its keys
 	Last  []byte    `json:"last"`
+	// Starts narrows those bounds.
+	Starts keyStarts `json:"starts,omitzero"`
 	// Cursor is a place in the feed of those keys that precedes all of the import's events. Whoever reads on from it
 	// gets every one, or is told that the history is incomplete. An earlier build's record may have none.
 	Cursor string `json:"cursor,omitempty"`
@@ -45,6 +47,9 @@ func (o *origin) compare(other *origin) int {
 func newOrigin(ctx context.Context, cluster feedStarter, s *Source) (_ *origin, err error) {
 	first, last := s.blocks[0].first, s.blocks[len(s.blocks)-1].last
 	o := &origin{File: s.File, Name: s.ID, Began: time.Now().UTC(), Rows: s.Rows, First: []byte(first), Last: []byte(last)}
+	if o.Starts, err = startsOfKeys(s); err != nil {
+		return nil, err
+	}
 	if o.Cursor, err = startFeed(ctx, cluster, o.span()); err != nil {
 		return nil, fmt.Errorf("noting the import's place in the history, for an undo: %w", err)
 	}
@@ -84,6 +89,16 @@ func (p *progress) standing() activity {
 		return p.Replaced
 	}
 	return p.Active
+}
+
+// admitter returns a function that reports whether the standing stock-take may have had a key.
+func (p *progress) admitter() func(key string) bool {
+	span, starts := p.Origin.span(), p.Origin.Starts
+	if p.Undone { // the one that stands may have read the file in another manner
+		starts = keyStarts{}
+	}
+	admits := starts.admitter()
+	return func(key string) bool { return span.Contains(key) && admits(key) }
 }
 
 // mayBeRunning reports whether the stock-take has blocks in doubt. Those may have been applied at any time after

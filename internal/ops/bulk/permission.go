@@ -46,8 +46,10 @@ func (r *record) permit(ctx context.Context, source *Source, create bool) error 
 		return nil
 	}
 	s, err := surveyBlocks(ctx, r.cluster, source, unclaimed)
-	if err != nil || s.missing == 0 {
+	if err != nil {
 		return err
+	} else if s.missing == 0 {
+		return r.guardLoads(ctx)
 	}
 	if r.unsent {
 		if r.KnownOnly, err = mayHaveStock(ctx, r.cluster); err != nil || !r.KnownOnly {
@@ -55,6 +57,16 @@ func (r *record) permit(ctx context.Context, source *Source, create bool) error 
 		}
 	}
 	return &UnknownKeys{s}
+}
+
+// guardLoads has the loads refuse any key that is deleted after the survey, if the cluster's format can.
+func (r *record) guardLoads(ctx context.Context) error {
+	if r.Done == r.Blocks {
+		return nil
+	}
+	s, err := surveyKey(ctx, r.cluster, r.blocks[0].first)
+	r.refusesNewKeys = s.format >= formats.V12.Number()
+	return err
 }
 
 // mayHaveStock reports false only if the cluster has no stock record. A token with a prefix cannot find that out.

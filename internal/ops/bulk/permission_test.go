@@ -162,3 +162,18 @@ func TestAnEarlierReleasesImportCannotWriteItsRecord(t *testing.T) {
 		t.Errorf("the record is %s", stored)
 	}
 }
+
+func TestAKeyThatIsDeletedDuringAnImportIsNotCreatedAgain(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(checked(t, "a,1\nb,1\nc,0\n"), false)
+	deleting := Options{Prepare: func(ctx context.Context) error {
+		_, err := s.Do(ctx, client.StockDelete("b", "delisted"))
+		return err
+	}}
+	o, err := Import(t.Context(), s.Client, checked(t, "a,5\nb,5\nc,5\n"), deleting)
+	if err != nil || o.Refused != 1 || !strings.Contains(fmt.Sprint(o.Problems), `"b" has been deleted`) {
+		t.Errorf("the import ends with %+v and %v", o, err)
+	}
+	wantRows(t, s, "a,5\nc,5\n")
+}

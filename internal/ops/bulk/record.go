@@ -123,6 +123,8 @@ type record struct {
 	blocks  []block // the source's, in the order of their sending
 	stored  []byte  // nil if there is none
 	unsent  bool    // the stock-take is new, and the cluster has surely taken no word of it
+	// refusesNewKeys says that the stock-take is KnownOnly, and that the cluster can hold each load to that.
+	refusesNewKeys bool
 }
 
 // recordPrefix identifies the import. It depends on the file's text, the columns chosen and the ID, and on nothing

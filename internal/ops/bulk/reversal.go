@@ -83,14 +83,14 @@ func (u *Undo) Plan() (plan []Reversal) {
 	return plan
 }
 
-// A confirmer is an import that may have found the count of any key within a span right, without an event.
+// A confirmer is an import that may have found the count of some keys right, without an event.
 type confirmer struct {
-	id string
-	keyspace.Span
+	id      string
+	mayHave func(key string) bool
 }
 
 // confirmers returns the imports that stand, have run since this one began, and have left some of their rows unchanged.
-// Most such rows have no event, so any key within those imports' bounds may have had its count confirmed.
+// Most such rows have no event, so any key that those imports' records admit may have had its count confirmed.
 func (u *Undo) confirmers() (confirmers []confirmer) {
 	began, _ := command.ParseCursor(u.record.Origin.Cursor) // as NewUndo has
 	for _, other := range u.others {
@@ -100,13 +100,13 @@ func (u *Undo) confirmers() (confirmers []confirmer) {
 		mayRunUnseen := other.record.mayBeRunning() && other.record.Origin.span().Start < u.Cursor.Start
 		ranSince := hasEvents || mayRunUnseen || standing.follows(began, u.Began)
 		if ranSince && changed < other.Rows {
-			confirmers = append(confirmers, confirmer{standing.Import, other.record.Origin.span()})
+			confirmers = append(confirmers, confirmer{standing.Import, other.record.admitter()})
 		}
 	}
 	// An import's record may have been deleted, and in format 9 a program's own loads are quiet too.
 	for _, id := range slices.Sorted(maps.Keys(u.firstConfirmed)) {
 		if !u.recordedIDs[id] {
-			confirmers = append(confirmers, confirmer{id, keyspace.Span{Start: u.firstConfirmed[id]}})
+			confirmers = append(confirmers, confirmer{id, keyspace.Span{Start: u.firstConfirmed[id]}.Contains})
 		}
 	}
 	return confirmers
@@ -135,7 +135,7 @@ func (t *trace) whySkipped(key string, confirmers []confirmer) string {
 		return "would get a count that does not fit in 64 bits"
 	}
 	for _, other := range confirmers {
-		if other.Contains(key) {
+		if other.mayHave(key) {
 			return fmt.Sprintf("may have had its count confirmed by the later import %q", other.id)
 		}
 	}

@@ -74,10 +74,14 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 	}
 	var codes []byte // up to the last row that was refused or short
 	set := command.Command{Op: command.StockSet, If: c.If, M: c.M, Force: c.Force}
+	mayCreate := !m.isKnownLoad(c)
 	for i := range rows {
 		r := &rows[i]
 		r.new, set.N = r.old, r.count
-		code := rules.WriteStock(&set, &r.new, new(rules.Outcome), m.meta.Format).Code
+		code := command.Mismatch
+		if mayCreate || r.old.Kind != rules.Missing {
+			code = rules.WriteStock(&set, &r.new, new(rules.Outcome), m.meta.Format).Code
+		}
 		r.confirmed = code == command.OK && r.new == r.old
 		if code == command.OK && r.new.Shortfall() > 0 {
 			code = command.ShortRow
@@ -88,6 +92,10 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 	}
 	m.putLoaded(c, rows)
 	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
+}
+
+func (m *Machine) isKnownLoad(c *command.Command) bool {
+	return c.N == command.KnownLoad && m.meta.Format >= formats.V12
 }
 
 // putLoaded stores the rows that a load has changed, all at one logical time. The first row comes last, since its
@@ -102,7 +110,7 @@ func (m *Machine) putLoaded(c *command.Command, rows []loadRow) {
 		isFirstLoad = isFirstLoad && rows[i].old.Kind == rules.Missing
 	}
 	firstConfirmed := slices.IndexFunc(rows, func(r loadRow) bool { return r.confirmed })
-	isQuiet := c.N == command.QuietLoad || m.meta.Format < formats.V10
+	isQuiet := c.N == command.QuietLoad || m.isKnownLoad(c) || m.meta.Format < formats.V10
 	if isQuiet && firstConfirmed >= 0 {
 		m.meta.Confirmed = m.meta.Logical
 	}

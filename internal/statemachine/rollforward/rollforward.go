@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/carts"
@@ -37,6 +38,7 @@ type Range struct {
 	hasEmbedded bool             // some change has stored such a record
 	reuses      reuses           // nil unless the base is of a format that does not record what it forgets
 
+	format      formats.Version     // the latest that the base or a notice since has
 	latest      command.LogicalTime // of the changes that have been added
 	forgettings []forgetting
 }
@@ -53,6 +55,7 @@ func Begin(base *statedb.Image, span keyspace.Span, to command.LogicalTime) *Ran
 		panic(fmt.Sprintf("%v at time %d cannot give %v at time %d", base.Meta.Range, base.Meta.Logical, span, to))
 	}
 	r := &Range{base: base, span: span, to: to, clock: base.Meta.Clock, rowBytes: map[string]int64{}}
+	r.format = base.Meta.Format
 	if base.Meta.Format < formats.V11 {
 		r.reuses = reuses{}
 	}
@@ -68,6 +71,7 @@ func (r *Range) Add(item command.Item) error {
 	}
 	change, err := statedb.DecodeChange(item)
 	notice, badNotice := change.Notice()
+	r.format = max(r.format, notice.Format)
 	if notice.Forgotten != 0 && notice.Span(item.Key).Covers(r.span) {
 		r.forgettings = append(r.forgettings, forgetting{at, notice.Forgotten})
 	}
@@ -100,6 +104,14 @@ func (r *Range) forgotten() time.Duration {
 	return before
 }
 
+// reprieve returns the deadlines that go on after the restore. That goes by the format that the range had reached,
+// which is later than its base's if an upgrade has been finalized since.
+func (r *Range) reprieve() ticks.Reprieve {
+	reached := r.base.Meta
+	reached.Format = r.format
+	return reached.ReprieveAfter(max(0, r.to-reached.Logical).Duration())
+}
+
 // Finish returns the state with which the range can begin in another cluster, once all its changes have been added.
 //
 // That cluster's ticks must be of a later generation. The state has no pegs, so its ids last for another id window.
@@ -118,7 +130,7 @@ func (r *Range) Finish() (*statedb.Image, error) {
 	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten, forgotten)
 	image.Meta = statedb.Meta{
 		Range: image.Meta.Range, Clock: clock, Forgotten: forgotten, Horizon: old.Horizon, LastNonce: old.LastNonce,
-		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
+		Reprieve: r.reprieve(), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
 		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors, HasEmbedded: old.HasEmbedded || r.hasEmbedded,
