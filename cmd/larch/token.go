@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/ops/adminclient"
 )
@@ -34,6 +35,9 @@ func (c *tokenCreateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if strings.Contains(c.Prefix, "*") {
+		fmt.Fprintln(os.Stderr, "A token's prefix has no wildcards, unlike a rule's: this one allows only keys with that star in them.")
+	}
 	cluster := c.admin()
 	defer cluster.Close()
 	token, behind, err := cluster.CreateToken(ctx, c.Name, auth.Grant{Role: role, Prefix: c.Prefix})
@@ -47,10 +51,16 @@ func (c *tokenCreateCmd) Run(ctx context.Context) error {
 	return c.print(fields{"name": c.Name, "role": c.Role, "prefix": c.Prefix, "token": token}, func() { fmt.Fprintln(stdout, token) })
 }
 
+const unknownStrays = "any nodes that an earlier release's larch recover gave up without a record"
+
 func warnBehind(nodes []keyspace.NodeID, consequence string) {
 	var names []string
 	for _, id := range nodes {
-		names = append(names, nodeName(id))
+		if id == directory.UnknownStrays {
+			names = append(names, unknownStrays)
+		} else {
+			names = append(names, nodeName(id))
+		}
 	}
 	if len(names) > 0 {
 		fmt.Fprintf(os.Stderr, "Not confirmed by %s, which %s.\n", strings.Join(names, ", "), consequence)
@@ -110,6 +120,9 @@ func (c *tokenRevokeCmd) confirmWiped(ctx context.Context, leavers []adminclient
 // folderOf says which folder a leaver has left behind. A successor's must not be taken for it, since that may be the
 // only replica of its keys.
 func folderOf(n adminclient.Leaver) string {
+	if n.ID == directory.UnknownStrays {
+		return "the folders of " + unknownStrays + ". There are none if this cluster was only restored"
+	}
 	if !n.GivenUp {
 		return fmt.Sprintf("the folder of n%d, which was removed, at %s", n.ID, n.Addr)
 	}

@@ -52,8 +52,27 @@ func (c *Cache) StrayMachines(id keyspace.NodeID) string {
 	return strings.Join(machines, " and ")
 }
 
+// UnknownStrays stands for any nodes that a recovery of format 9 or earlier gave up, since that recorded none.
+const UnknownStrays keyspace.NodeID = 0
+
+// allStraysKnownName names the record which says that no recovery has given up a node without recording that. No
+// earlier release wrote it, and nothing else tells which release has recovered or restored a cluster.
+const allStraysKnownName = "all-strays-known"
+
+// AllStraysKnown returns that record for the directory that follows a lineage, if it is the cluster's first recovery or
+// restore. Later ones keep the record, or its absence.
+func AllStraysKnown(before keyspace.Lineage) []command.Record {
+	if before.Generation() > 0 {
+		return nil
+	}
+	return []command.Record{{Name: allStraysKnownName, Epoch: 1, Value: "yes"}}
+}
+
 // Strays returns the nodes that larch recover had given up, and that may still be serving their old ranges.
 func (c *Cache) Strays() (nodes []keyspace.NodeID) {
+	if keyspace.GenerationOf(c.Version()) > 0 && c.Record(allStraysKnownName).Value == "" {
+		nodes = append(nodes, UnknownStrays)
+	}
 	for _, n := range c.Fleet().Nodes {
 		if c.Record(givenUpName(n.ID)).Value != "" {
 			nodes = append(nodes, n.ID)
@@ -64,6 +83,10 @@ func (c *Cache) Strays() (nodes []keyspace.NodeID) {
 
 // ForgetStray takes an operator's word that a node's folder has been wiped.
 func (d *Directory) ForgetStray(id keyspace.NodeID, done func(error)) {
+	if id == UnknownStrays {
+		d.Update(allStraysKnownName, func(string) (string, error) { return "yes", nil }, done)
+		return
+	}
 	d.Update(givenUpName(id), func(string) (string, error) { return "", nil }, done)
 }
 

@@ -37,3 +37,26 @@ func TestAStrayKeepsTheNamesOfItsMachinesFromFormat11(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryThatRecordedNoStraysIsNotTakenToHaveNone(t *testing.T) {
+	nodes := []Node{{ID: 1}}
+	inGeneration := func(g keyspace.Generation, records []command.Record) *Cache {
+		c, content := NewCache(), FirstContent(g, records, nil)
+		c.Apply(content, content[len(content)-1].Version)
+		return c
+	}
+	recovered := func(c *Cache) *Cache {
+		records, _ := c.Refound(nodes, 0, 0)
+		before := keyspace.Lineage(c.Version())
+		return inGeneration(before.Generation()+1, append(records, AllStraysKnown(before)...))
+	}
+	if got := recovered(recovered(NewCache())).Strays(); len(got) > 0 {
+		t.Errorf("after two recoveries by this release, the strays are %v", got)
+	}
+	byEarlierRelease := inGeneration(1, []command.Record{nodes[0].record(1)})
+	for _, c := range []*Cache{byEarlierRelease, recovered(byEarlierRelease)} {
+		if got := c.Strays(); !slices.Equal(got, []keyspace.NodeID{UnknownStrays}) {
+			t.Errorf("after a recovery by an earlier release, the strays are %v", got)
+		}
+	}
+}

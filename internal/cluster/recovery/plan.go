@@ -79,6 +79,7 @@ func (c *census) draft(cluster uint64, lineage keyspace.Lineage, o Options) *Pla
 	}
 	var first keyspace.RangeID
 	p.Records, first = c.directory.Refound(c.nodesAfter(p, o), len(p.Founded), uint64(lineage))
+	p.Records = append(p.Records, directory.AllStraysKnown(c.reports[0].Lineage)...)
 	p.Records = c.withNextTicks(p.Records, ticks.Reading{})
 	if !o.NewCluster && slices.ContainsFunc(p.Founded[1:], func(f Founded) bool { return f.Loss != NoLoss }) {
 		p.Records = c.directory.WithUnfinishedRecovery(p.Records)

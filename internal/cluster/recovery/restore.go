@@ -164,6 +164,7 @@ func (c *census) draftRestore(lineage keyspace.Lineage, b Backup, rules keyrules
 		p.Founded = append(p.Founded, Founded{Range: newRange(0, span, lineage, c.hosts(len(p.Founded)))})
 	}
 	records, first := c.directory.Refound(c.nodesAfter(p, Options{}), restoredIDGap+len(p.Founded), uint64(lineage))
+	records = append(records, directory.AllStraysKnown(c.reports[0].Lineage)...)
 	// Any backup that the cluster has had was of its empty ranges.
 	records = slices.DeleteFunc(records, func(r command.Record) bool { return r.Name == directory.BackupRecord })
 	p.Records = c.withNextTicks(c.directory.WithRules(records, rules), b.Ticks)
