@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
 
 	"github.com/larchkv/larch/internal/cluster/recovery"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 	"github.com/larchkv/larch/internal/ops/archive"
 	"github.com/larchkv/larch/internal/ops/objects"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -99,7 +101,12 @@ func (c *restoreCmd) fill(ctx context.Context, backup recovery.Backup) error {
 		Cluster: cluster.Everyone(ctx, false),
 		Say:     func(progress string) { fmt.Fprintln(os.Stderr, progress) },
 	}
-	return run.Restore(backup)
+	err := run.Restore(backup)
+	if cause := errors.Unwrap(err); errors.Is(cause, adminclient.ErrForbidden) {
+		// The nodes have taken no order from this caller, so the advice for nodes that stay frozen does not apply.
+		return fmt.Errorf("%w. Nothing was restored", cause)
+	}
+	return err
 }
 
 func (c *restoreCmd) printView(v restoreView) {

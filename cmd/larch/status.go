@@ -51,6 +51,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if s.Rearranging == 0 {
+		s.RuleObstacle = "" // a node still names the last one of a range that it no longer leads
+	}
 	return c.print(s, func() {
 		fmt.Fprintf(stdout, "Cluster %s, with an id window of %v. Its format is %d.\n\n", s.Cluster, s.IDWindow, s.Format)
 		printNodes(s.Nodes)
@@ -62,7 +65,8 @@ func (c *statusCmd) Run(ctx context.Context) error {
 				plural(s.Replicas, "replica"), s.Ranges-s.Resizing, s.Resizing)
 		}
 		if s.Rearranging > 0 {
-			fmt.Fprintf(stdout, "The rules are not yet followed by %s.\n", plural(s.Rearranging, "range"))
+			// The directory's range is among those that are rearranging, and not among the Ranges.
+			fmt.Fprintf(stdout, "The rules are not yet followed by %s.\n", plural(min(s.Rearranging, s.Ranges), "range"))
 		}
 		if s.RuleObstacle != "" {
 			fmt.Fprintf(stdout, "  %s\n", s.RuleObstacle)

@@ -119,7 +119,8 @@ type stockStatusCmd struct {
 func (c *stockStatusCmd) Run(ctx context.Context) error {
 	return c.do(ctx, client.StockStatus(c.Key, c.Name), func(r client.Result) (fields, string) {
 		if r.Status == client.StatusUnknown {
-			return fields{"status": nil}, "unknown: it has not arrived, or has been forgotten"
+			return fields{"status": nil}, "unknown: it has not arrived, or has been forgotten. " +
+				"For a cart or a transfer, ask larch cart get"
 		}
 		return fields{"status": r.Status.String()}, r.Status.String()
 	})

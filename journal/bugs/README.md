@@ -102,6 +102,11 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A spreadsheet changed an export's codes, and the saved file was refused](export-does-not-survive-spreadsheet.md)
 - [A backup misread a credential_process, Amazon's endpoints and a remote folder](backup-store-settings-misread.md)
 - [The shipped pod had no temporary folder, and its image no authorities](pod-lacks-what-verbs-need.md)
+- [An undo skipped keys that only lay between those of a later import](undo-skips-keys-of-no-later-import.md)
+- [An import created a key again that was deleted while it ran](import-creates-deleted-key.md)
+- [An import took an unreadable note of a recovery for none](import-reads-bad-word-as-none.md)
+- [A revocation succeeded though an old recovery had given up nodes without a record](revoke-misses-unrecorded-strays.md)
+- [The manual and some messages misled a shop that followed them](small-faults-of-manual-and-messages.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
 - [A node that returned after `larch recover` undid later writes, and differed from the others](absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](activate-through-stale-node.md)

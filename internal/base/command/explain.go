@@ -6,17 +6,18 @@ import (
 	"strings"
 )
 
-const refusalStands = " (a sale that was refused stays so; sell under a higher version)"
+const refusalStands = " (a sale that was refused stays so; sell under a higher version, which a commit needs reserved first)"
 
 // A code means something else of a cart, or of an adjustment, than of one key.
 var (
 	cartAdvice = map[Code]string{
 		Mismatch:  "the cart is at another version, or holds fewer than these lines; read it again" + refusalStands,
-		Conflict:  "this version, name or hold was used with other arguments; read the cart",
+		Conflict:  "this version, name or hold was used with other arguments; read the cart, which may be sold",
 		Expired:   "the cart ran out; reserve again under a new name",
 		Released:  "the cart was released; reserve again under a new name",
 		Committed: "the cart was already sold",
-		NoHold:    "no such cart: it was never granted, or it ended longer ago than the id window" + refusalStands,
+		NoHold: "no such cart was held when this first came: it had not been granted, " +
+			"or it ended longer ago than the id window" + refusalStands,
 		WrongType: "the key of a line holds a plain value",
 	}
 	adjustmentAdvice = map[Code]string{

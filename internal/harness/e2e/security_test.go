@@ -340,3 +340,15 @@ func TestChaosAttachesToASecureCluster(t *testing.T) {
 	credentials := " --certs " + c.ca + " --token " + c.token("chaos --role admin")
 	c.verb("chaos --duration 8s --rate 1000 --id-window 10m --min-faults 0 --dir " + t.TempDir() + credentials).prints()
 }
+
+func TestARestoreThatIsForbiddenWarnsOfNoFrozenNodes(t *testing.T) {
+	t.Parallel()
+	source, c, folder := start(t, devcluster.Config{Nodes: 1}), startSecureOf(t, 1), t.TempDir()
+	source.verb("backup " + folder).prints()
+	if said := c.verb("restore " + folder + " --certs " + c.admin).fails("Nothing was restored").stderr; strings.Contains(said, "frozen") {
+		t.Errorf("the refusal is %q", said)
+	}
+	c.verb("restore " + folder + " --certs " + c.node).prints("Restored")
+	c.token("till --role write")
+	c.verb("token revoke till --certs " + c.admin).prints("Revoked") // since this restore has given up no node
+}

@@ -49,8 +49,17 @@ func (t *trafficTally) count(c *command.Call, writes bool) {
 	}
 	if (t.before+t.reads+t.writes)%sampleEvery < n {
 		t.of.toSplit.offer(c.Key)
-		t.of.toShow.offer(c.Key)
+		t.of.toShow.offer(keyToShow(c))
 	}
+}
+
+// keyToShow returns "" for a listing or a feed, whose start need be no key.
+func keyToShow(c *command.Call) string {
+	switch c.Commands[0].Op {
+	case command.Scan, command.CartScan, command.ScanAt, command.FeedSweep, command.ArchiveSweep, command.CartsUnderWay:
+		return ""
+	}
+	return c.Key
 }
 
 func (t *trafficTally) close() {

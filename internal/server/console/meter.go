@@ -133,6 +133,9 @@ func (m *Meter) hotKeys(h source, p *adminpb.TrafficReport) (hot []*adminpb.HotK
 		id := keyspace.RangeID(p.Ranges[i])
 		sample := h.SampleForDisplay(id)
 		for _, key := range sample {
+			if key == "" { // a listing or a feed, which has its share of the rate
+				continue
+			}
 			e := cmp.Or(m.keys[key], &estimate{})
 			m.keys[key] = &estimate{id, e.rate + keyFading*rate(i)/float64(len(sample)), e.sightings + 1}
 		}

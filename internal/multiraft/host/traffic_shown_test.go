@@ -1,0 +1,22 @@
+package host
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+func TestTheStartOfAListingIsNotShownAsAKey(t *testing.T) {
+	for op, isKey := range map[command.Op]bool{command.StockGet: true, command.Scan: false, command.FeedSweep: false} {
+		var counted traffic
+		counted.toShow.wanted.Store(true)
+		tally := counted.open()
+		for range sampleEvery {
+			tally.count(&command.Call{Request: command.Request{Key: "s/", Commands: []command.Command{{Op: op}}}}, false)
+		}
+		if shown := counted.toShow.take(); slices.Contains(shown, "s/") != isKey {
+			t.Errorf("op %v shows %q", op, shown)
+		}
+	}
+}
