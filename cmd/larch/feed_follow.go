@@ -33,6 +33,7 @@ type feedFollowCmd struct {
 	CursorFile string `help:"Keep the cursor in this file, and go on from there if it has one." placeholder:"FILE"`
 	Exec       string `help:"Give each batch of lines to this shell command, and stop if it fails." placeholder:"COMMAND"`
 
+	db     *client.Client
 	output output
 	warned bool // of the outage that is under way
 }
@@ -56,7 +57,11 @@ func (c *feedFollowCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.with(ctx, func(db *client.Client) error { return c.follow(ctx, db, cursor) })
+	if c.db, err = c.dial(ctx, client.WithTimeout(c.Timeout)); err != nil {
+		return err
+	}
+	defer func() { c.db.Close() }() // redial may have replaced it
+	return c.follow(ctx, cursor)
 }
 
 func (c *feedFollowCmd) chooseOutput() (output, error) {
@@ -70,7 +75,7 @@ func (c *feedFollowCmd) chooseOutput() (output, error) {
 }
 
 // follow delivers the events after a cursor, or from now if that is empty, until ctx ends.
-func (c *feedFollowCmd) follow(ctx context.Context, db *client.Client, cursor string) (err error) {
+func (c *feedFollowCmd) follow(ctx context.Context, cursor string) (err error) {
 	if cursor != "" {
 		if err := c.repeatLastBatch(ctx); err != nil && ctx.Err() == nil {
 			return err
@@ -78,7 +83,7 @@ func (c *feedFollowCmd) follow(ctx context.Context, db *client.Client, cursor st
 			return nil // an interrupt is no failure, and the batch is still kept
 		}
 	} else {
-		if cursor, err = db.FeedStart(ctx, c.Start, c.End); err == nil && c.CursorFile != "" {
+		if cursor, err = c.db.FeedStart(ctx, c.Start, c.End); err == nil && c.CursorFile != "" {
 			err = c.forgetLastBatch()
 		}
 		if err != nil {
@@ -89,10 +94,10 @@ func (c *feedFollowCmd) follow(ctx context.Context, db *client.Client, cursor st
 		if c.isToStream() && readerLeavesWithin(0) {
 			return errReaderLeft
 		}
-		cursor, err = c.deliverNext(ctx, db, cursor)
+		cursor, err = c.deliverNext(ctx, cursor)
 	}
 	if errors.Is(err, client.ErrTrimmed) {
-		return c.explainTrimmed(ctx, db, cursor, err)
+		return c.explainTrimmed(ctx, cursor, err)
 	}
 	if err == nil && c.isToStream() && !readerLeavesWithin(0) {
 		return c.forgetLastBatch() // the reader has outlived this run, and has the lines
@@ -101,8 +106,8 @@ func (c *feedFollowCmd) follow(ctx context.Context, db *client.Client, cursor st
 }
 
 // explainTrimmed says why the cluster has refused a cursor, and what to do.
-func (c *feedFollowCmd) explainTrimmed(ctx context.Context, db *client.Client, cursor string, refusal error) error {
-	if isOther, _ := isOtherFeed(ctx, db, cursor); isOther {
+func (c *feedFollowCmd) explainTrimmed(ctx context.Context, cursor string, refusal error) error {
+	if isOther, _ := isOtherFeed(ctx, c.db, cursor); isOther {
 		return c.otherFeedError()
 	}
 	if refusal = c.blameHistory(ctx, refusal); c.CursorFile == "" {
@@ -131,21 +136,24 @@ func isOtherFeed(ctx context.Context, db *client.Client, cursor string) (bool, e
 	return err == nil && theirs.Lineage != ours.Lineage, err
 }
 
-// checkNotReplaced fails if another cluster has taken the addresses. The follower's own client keeps to its cluster,
-// and so takes that for an outage without end. A new one meets whatever is there now.
-func (c *feedFollowCmd) checkNotReplaced(ctx context.Context, cursor string) error {
-	anyCluster := c.dataFlags
-	anyCluster.ClusterID = clusterID{}
-	var isOther bool
-	err := anyCluster.with(ctx, func(db *client.Client) (err error) {
-		isOther, err = isOtherFeed(ctx, db, cursor)
+// redial follows a failed read. It takes a new client if that reaches the cursor's feed, and fails if another cluster
+// has taken the addresses. The old client keeps to its cluster and its certificates, and would take the replacement of
+// either for an outage without end.
+func (c *feedFollowCmd) redial(ctx context.Context, cursor string) error {
+	anyCluster := c.clusterFlags
+	anyCluster.ClusterID = clusterID{} // the cursor's lineage names the cluster too
+	fresh, err := anyCluster.dial(ctx, client.WithTimeout(c.Timeout))
+	if errors.Is(err, client.ErrUnauthenticated) { // a restored cluster has tokens of its own
 		return err
-	})
-	switch {
-	case isOther:
+	} else if err != nil {
+		return nil
+	}
+	isOther, err := isOtherFeed(ctx, fresh, cursor)
+	if err == nil && !isOther {
+		c.db, fresh = fresh, c.db
+	}
+	if fresh.Close(); isOther {
 		return c.otherFeedError()
-	case errors.Is(err, client.ErrUnauthenticated): // a restored cluster has tokens of its own
-		return err
 	}
 	return nil
 }
@@ -189,15 +197,15 @@ func (c *feedFollowCmd) save(cursor string) error {
 
 // deliverNext delivers the next events, and saves the cursor that follows them. It outlasts an outage, since the
 // cursor does.
-func (c *feedFollowCmd) deliverNext(ctx context.Context, db *client.Client, cursor string) (next string, err error) {
-	next, events, err := c.read(ctx, db, cursor, command.MaxPageItems, followWait)
+func (c *feedFollowCmd) deliverNext(ctx context.Context, cursor string) (next string, err error) {
+	next, events, err := c.read(ctx, c.db, cursor, command.MaxPageItems, followWait)
 	if errors.Is(err, client.ErrTryAgain) {
 		if !c.warned && ctx.Err() == nil {
 			fmt.Fprintf(os.Stderr, "larch: still trying: %s\n", withoutProgramName(err))
 		}
 		c.warned = true
 		time.Sleep(followPause)
-		return cursor, c.checkNotReplaced(ctx, cursor)
+		return cursor, c.redial(ctx, cursor)
 	}
 	c.warned = false
 	if err == nil && len(events) > 0 {

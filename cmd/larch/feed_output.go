@@ -33,16 +33,17 @@ func confirmingOutput() (output, error) {
 	}
 	address, _ := unix.Getsockname(unix.Stdout) // nil unless it is a socket
 	_, isLocalSocket := address.(*unix.SockaddrUnix)
+	_, notTerminal := unix.IoctlGetWinsize(unix.Stdout, unix.TIOCGWINSZ)
 	switch {
 	case info.Mode().IsRegular():
 		return syncedFile{}, nil
 	case info.Mode()&fs.ModeNamedPipe != 0:
 		return stream{func() (int, error) { return rawconn.UnreadAt(uintptr(unix.Stdout)), nil }}, nil
-	case isLocalSocket: // what has been sent counts against the sender until it is read
+	case isLocalSocket, notTerminal == nil: // what has been written counts against the writer until it is read or shown
 		return stream{func() (int, error) { return unix.IoctlGetInt(unix.Stdout, unix.TIOCOUTQ) }}, nil
 	}
 	return nil, errors.New("standard output cannot say whether events have been read, so the cursor could pass some " +
-		"that were not: send it to a file, a pipe or a local socket, or give --exec")
+		"that were not: send it to a file, a pipe, a terminal or a local socket, or give --exec")
 }
 
 // printer is standard output when there is no cursor to save.
@@ -60,13 +61,13 @@ func (syncedFile) deliver(_ context.Context, lines []byte) error {
 	return os.Stdout.Sync()
 }
 
-// stream is standard output that is a pipe or a local socket. It tells that lines have been read, and not that their
-// reader has dealt with them.
+// stream is standard output that is a pipe, a terminal or a local socket. It tells that lines have been read, and not
+// that their reader has dealt with them.
 type stream struct{ unreadBytes func() (int, error) }
 
 func (s stream) deliver(ctx context.Context, lines []byte) error {
 	const lookMillis = 2
-	if err := writeLines(stdout, lines); err != nil {
+	if err := writeLines(dataOut(), lines); err != nil {
 		return err
 	}
 	for ctx.Err() == nil {

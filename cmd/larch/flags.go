@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/network/certs"
@@ -29,7 +30,11 @@ type clusterFlags struct {
 
 // admin returns an admin client, which the caller must close.
 func (f clusterFlags) admin() *adminclient.Client {
-	c := adminclient.New(f.Addr, adminclient.Credentials(f.Certs.config, f.Token)...)
+	var options []grpc.DialOption
+	if f.Certs.config != nil {
+		options = adminclient.RenewableCredentials(f.Certs.latest, f.Token)
+	}
+	c := adminclient.New(f.Addr, options...)
 	c.Pin(f.ClusterID.id)
 	return c
 }
@@ -37,7 +42,7 @@ func (f clusterFlags) admin() *adminclient.Client {
 // dial returns a data client, which the caller must close.
 func (f clusterFlags) dial(ctx context.Context, options ...client.Option) (*client.Client, error) {
 	if f.Certs.config != nil {
-		options = append(options, client.WithTLS(f.Certs.config), client.WithToken(f.Token))
+		options = append(options, client.WithTLS(f.Certs.latest()), client.WithToken(f.Token))
 	}
 	return client.Dial(ctx, f.Addr, append(options, client.WithClusterID(f.ClusterID.text))...)
 }
@@ -75,6 +80,15 @@ func (f *certsFolder) UnmarshalText(text []byte) (err error) {
 		}
 	}
 	return nil
+}
+
+// latest reads the folder again, since a verb that follows may outlast its certificate and its authority. While the
+// files cannot be used, as between the copying of two of them, it returns what they first held.
+func (f certsFolder) latest() *tls.Config {
+	if config, err := certs.Client(f.dir); err == nil {
+		return config
+	}
+	return f.config
 }
 
 // outputFlags are embedded by every verb that prints a result.

@@ -107,6 +107,8 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [An import took an unreadable note of a recovery for none](import-reads-bad-word-as-none.md)
 - [A revocation succeeded though an old recovery had given up nodes without a record](revoke-misses-unrecorded-strays.md)
 - [The manual and some messages misled a shop that followed them](small-faults-of-manual-and-messages.md)
+- [A store's token could steer an undo to another store's keys](record-steers-undo-to-other-keys.md)
+- [A following backup stopped for good when the authority was replaced](follower-outlives-its-authority.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
 - [A node that returned after `larch recover` undid later writes, and differed from the others](absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](activate-through-stale-node.md)

@@ -4,7 +4,7 @@
 
 | What happened | Cause | Now |
 |---|---|---|
-| With a socket pair as its output, which Node.js gives a child, the cursor passed 200 of 200 unread events. | Whatever was neither a file nor a pipe was taken to have delivered. | Each kind of output has its own proof, and any other is refused beside a cursor file. A local socket is asked for its unread bytes. |
+| With a socket pair as its output, which Node.js gives a child, the cursor passed 200 of 200 unread events. | Whatever was neither a file nor a pipe was taken to have delivered. | Each kind of output has its own proof, and any other is refused beside a cursor file. A local socket or a terminal is asked for the bytes in its queue. |
 | After a restore on the same addresses, it said "still trying" for ever. | The client keeps to its cluster, and takes another's nodes for dead ones. | After each failed read, a new client starts a feed at those addresses. If that has another lineage than the cursor, the follower fails. |
 | A consumer that crashed lost the lines in its buffer. | A pipe says only that it has been read. | The last batch is kept in a file until the next has been read, and a new run repeats it. |
 | Another cluster's cursor was `TRIMMED`, with the advice to remove it. | A range gives one refusal for both. | The follower compares the lineages, and says to check `--addr`. |

@@ -131,3 +131,26 @@ func TestAnInterruptedFollowerEndsItsCommandsChildren(t *testing.T) {
 		t.Errorf("after the interrupt, the command's child printed %q", rest)
 	}
 }
+
+func TestFollowersOutlastTheirAuthority(t *testing.T) {
+	t.Parallel()
+	c, dir := startSecureOf(t, 1), t.TempDir()
+	archive, file, delivered := filepath.Join(dir, "backup"), filepath.Join(dir, "cursor"), filepath.Join(dir, "delivered")
+	backup := exec.CommandContext(t.Context(), devtest.Binary(t), "backup", archive, "--follow",
+		"--addr", c.Node(0).Addr, "--certs", c.admin)
+	must(t, backup.Start())
+	t.Cleanup(func() { backup.Wait() }) // the context has ended by then
+	c.followFeed(os.Stdout, "--cursor-file", file, "--exec", "cat >> "+delivered, "--certs", c.admin)
+	shows(t, contentOf(file), `\w`)
+	awaitArchived(t, archive)
+
+	next := t.TempDir()
+	c.Node(0).Kill()
+	larch(t, "", "cert", "ca", "--ca", next).prints()
+	larch(t, "", "cert", "node", "--ca", next, "--out", c.node, "127.0.0.1").prints()
+	larch(t, "", "cert", "admin", "--ca", next, "--out", c.admin, "ann").prints()
+	must(t, c.Node(0).Start(bounded(t)))
+	c.verb("stock add k 1 afterwards --timeout 1m --certs " + c.admin).prints()
+	shows(t, contentOf(delivered), "afterwards")
+	awaitArchived(t, archive)
+}

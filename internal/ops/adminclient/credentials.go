@@ -3,6 +3,7 @@ package adminclient
 import (
 	"context"
 	"crypto/tls"
+	"net"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -16,14 +17,40 @@ func Credentials(config *tls.Config, token string) []grpc.DialOption {
 	if config == nil {
 		return nil
 	}
-	var options []grpc.DialOption
+	return RenewableCredentials(func() *tls.Config { return config }, token)
+}
+
+// RenewableCredentials is Credentials for a Client that may outlast its certificates. Each new connection gets the
+// config that latest then returns, which must not be nil.
+func RenewableCredentials(latest func() *tls.Config, token string) []grpc.DialOption {
+	current := func() credentials.TransportCredentials {
+		config := latest()
+		if token != "" {
+			config = config.Clone()
+			config.NextProtos = []string{certs.OperatorProtocol} // gRPC adds the usual one
+		}
+		return credentials.NewTLS(config)
+	}
+	options := []grpc.DialOption{grpc.WithTransportCredentials(renewable{current(), current})}
 	if token != "" {
-		config = config.Clone()
-		config.NextProtos = []string{certs.OperatorProtocol} // gRPC adds the usual one
 		options = append(options, grpc.WithPerRPCCredentials(bearer(token)))
 	}
-	return append(options, grpc.WithTransportCredentials(credentials.NewTLS(config)))
+	return options
 }
+
+// renewable shakes hands with the current credentials, and takes all else from the first.
+type renewable struct {
+	credentials.TransportCredentials
+	current func() credentials.TransportCredentials
+}
+
+func (r renewable) ClientHandshake(
+	ctx context.Context, authority string, conn net.Conn,
+) (net.Conn, credentials.AuthInfo, error) {
+	return r.current().ClientHandshake(ctx, authority, conn)
+}
+
+func (r renewable) Clone() credentials.TransportCredentials { return r }
 
 type bearer string
 

@@ -140,7 +140,24 @@ func (s *Source) recordPrefix() string {
 
 // recordKey names a new record. The ending only says which tokens may use the record. It comes of the parsed keys,
 // so another build may have chosen another ending for the same import.
-func (s *Source) recordKey() string { return s.recordKeyEndingIn(s.tidyStart) }
+// Every key begins with it, which is what an undo holds the record to.
+func (s *Source) recordKey() string {
+	shared := s.tidyStart
+	if len(s.blocks) > 0 {
+		shared.add(s.blocks[0].first)
+		shared.add(s.blocks[len(s.blocks)-1].last)
+	}
+	return s.recordKeyEndingIn(shared)
+}
+
+// keepsToItsKeys reports whether the record's origin and cursor name only keys that begin with the ending of its own.
+// A token with such a prefix may write anything in the record, so nothing that it says of other keys may be acted on.
+func (r *record) keepsToItsKeys(cursor command.Cursor) bool {
+	_, ending, _ := strings.Cut(strings.TrimPrefix(r.key, keyspace.ImportPrefix), "/")
+	o := r.Origin
+	isWithin := strings.HasPrefix(string(o.First), ending) && strings.HasPrefix(string(o.Last), ending)
+	return isWithin && cursor.Span == o.span()
+}
 
 func (s *Source) recordKeyEndingIn(shared sharedStart) string {
 	key := s.recordPrefix() + shared.text

@@ -42,7 +42,9 @@ func (u *Undo) Note(e client.Event) {
 	switch delta := e.OnHandDelta - e.ShortfallDelta; {
 	case e.Kind != "import":
 	case e.ID == u.ID:
-		u.keys[e.Key] = &trace{delta: delta}
+		if u.span.Contains(e.Key) {
+			u.keys[e.Key] = &trace{delta: delta}
+		}
 	case delta != 0:
 		u.changedRows[e.ID]++
 	default: // the first row that a load has confirmed, which is judged like the rest of those

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
 // An undo adds to each key the opposite of what an import's event there did. Unlike setting the old count, that keeps
@@ -44,13 +45,17 @@ var ErrIncomplete = errors.New("the history since that import is incomplete")
 var ErrUndoAcrossRecovery = errors.New("the history since that import is incomplete, since the cluster has been " +
 	"recovered or restored. Nothing says which of its rows, or of an earlier undo's, are left: count its keys again")
 
+// ErrForeignKeys refuses an undo whose record may have been altered by a token that has no right to the keys in it.
+var ErrForeignKeys = errors.New("the import's record names keys that its writer may have had no right to")
+
 // An Undo reverses one import. It is told the events since that began, in order for each key.
 type Undo struct {
 	PastImport
 	// Cursor is how far it has been told.
 	Cursor command.Cursor
 
-	others []PastImport // that may have some of the same keys
+	span   keyspace.Span // of the only keys that it may change; the Cursor may cover more
+	others []PastImport  // that may have some of the same keys
 	// changedRows has an entry for each other import that has had an event, and counts the rows that it has changed.
 	changedRows map[string]int64
 	// firstConfirmed has, for the id of each quiet load, the least key at which one has found a count right.
@@ -72,6 +77,11 @@ func NewUndo(all []PastImport, chosen int) (*Undo, error) {
 	if u.Cursor, err = command.ParseCursor(u.record.Origin.Cursor); err != nil {
 		return nil, ErrIncomplete
 	}
+	if !u.record.keepsToItsKeys(u.Cursor) {
+		return nil, fmt.Errorf("%w: nothing was undone. Count its keys again, and find out who wrote %q",
+			ErrForeignKeys, u.record.key)
+	}
+	u.span = u.Cursor.Span
 	u.noteImports(all)
 	for _, other := range u.others {
 		// If its record cannot say when it last ran, its events must. A load's only one may be at a key before ours.

@@ -346,3 +346,48 @@ func TestUndoNamesAKeyThatWouldOverflowAndReversesTheRest(t *testing.T) {
 	}
 	wantRows(t, s, "a,100\nb,1\n")
 }
+
+// A token for s2/ may write any record whose key ends in that, and the history of its own keys shows other imports' ids.
+func TestARecordSteersNoUndoBeyondTheKeysOfItsWriter(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "s1/a,1\ns2/a,1\ns2/b,1\n"), false)
+	s.importAll(take(t, "chain", "s1/a,50\ns2/a,50\n"), false)
+	s.importAll(take(t, "store", "s2/a,50\ns2/b,7\n"), false)
+	all, err := PastImports(t.Context(), s.Client)
+	s.must(err)
+	chain, forged := all[1].record, all[2].record
+	own := *forged.Origin
+	forged.ID = chain.ID
+	for _, alter := range []func(*origin){
+		func(o *origin) { o.Cursor = chain.Origin.Cursor },
+		func(o *origin) {
+			o.Cursor, o.First, o.Last = chain.Origin.Cursor, chain.Origin.First, chain.Origin.Last
+		},
+	} {
+		*forged.Origin = own
+		alter(forged.Origin)
+		if _, err := NewUndo(all, 2); !errors.Is(err, ErrForeignKeys) {
+			t.Errorf("the undo of %+v begins with %v", forged.Origin, err)
+		}
+	}
+
+	// Another unfinished record can still have the undo read the feed of earlier keys.
+	*forged.Origin = own
+	all[2].ID = chain.ID
+	undo, err := NewUndo(all, 2)
+	s.must(err)
+	undo.Note(client.Event{Key: "s1/a", Kind: "import", ID: chain.ID, OnHandDelta: 49})
+	if plan := undo.Plan(); len(plan) > 0 {
+		t.Errorf("the plan is %+v", plan)
+	}
+}
+
+func TestAnImportOfGuardedCodesCanBeUndone(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "17-A,1\n17-B,1\n"), false)
+	s.importAll(take(t, "bad", "sku,qty\n'17-A,5\n'17-B,5\n"), false)
+	undoImport(t, s, "bad")
+	wantRows(t, s, "17-A,1\n17-B,1\n")
+}
