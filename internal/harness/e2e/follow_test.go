@@ -136,13 +136,9 @@ func TestFollowersOutlastTheirAuthority(t *testing.T) {
 	t.Parallel()
 	c, dir := startSecureOf(t, 1), t.TempDir()
 	archive, file, delivered := filepath.Join(dir, "backup"), filepath.Join(dir, "cursor"), filepath.Join(dir, "delivered")
-	backup := exec.CommandContext(t.Context(), devtest.Binary(t), "backup", archive, "--follow",
-		"--addr", c.Node(0).Addr, "--certs", c.admin)
-	must(t, backup.Start())
-	t.Cleanup(func() { backup.Wait() }) // the context has ended by then
+	c.follow(archive + " --certs " + c.admin)
 	c.followFeed(os.Stdout, "--cursor-file", file, "--exec", "cat >> "+delivered, "--certs", c.admin)
 	shows(t, contentOf(file), `\w`)
-	awaitArchived(t, archive)
 
 	next := t.TempDir()
 	c.Node(0).Kill()
