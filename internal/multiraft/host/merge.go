@@ -45,7 +45,7 @@ var (
 		ErrUnmergeable)
 	errClocksFarApart = fmt.Errorf("%w: one of their clocks would have to be moved by centuries", ErrUnmergeable)
 	// ErrMending refuses a merge soon after larch recover.
-	ErrMending = fmt.Errorf("%w: one has lately been recovered, and its lost sales could no longer be found; "+
+	ErrMending = fmt.Errorf("%w: the cluster has lately been recovered, and lost sales could no longer be found; "+
 		"try again in a quarter of an hour", ErrUnmergeable)
 )
 
@@ -157,6 +157,8 @@ func (g *group) inspect(peg *ticks.Peg, behind time.Duration, done func(error)) 
 		switch {
 		case machine == nil || err != nil:
 			done(ErrNoReplica)
+		case g.host.isMending.Load():
+			done(ErrMending)
 		case machine.Meta().FloorHeldUntil != 0: // the merged range would have the higher of the two floors
 			g.do((*replica.Replica).TellTime) // only an entry ends that period
 			done(ErrMending)
