@@ -131,7 +131,8 @@ func replaceable(path string) (string, os.FileInfo, error) {
 	output, _ := os.Stdout.Stat()
 	info, err := os.Stat(path)
 	if err != nil || !info.Mode().IsRegular() || os.SameFile(info, output) {
-		return "", nil, fmt.Errorf("%s is not a file that can be replaced; leave it out to write to standard output", path)
+		return "", nil, fmt.Errorf("%s is not a file that can be replaced; "+
+			"leave it out to write to standard output", path)
 	}
 	path, err = filepath.EvalSymlinks(path)
 	return path, info, err

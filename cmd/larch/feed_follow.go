@@ -117,8 +117,9 @@ func (c *feedFollowCmd) explainTrimmed(ctx context.Context, cursor string, refus
 }
 
 func (c *feedFollowCmd) otherFeedError() error {
-	return fmt.Errorf("the cursor is of another cluster than the one at %s, or is from before a restore or a recovery, "+
-		"so it is TRIMMED there. Check --addr. If that is right, read the counts afresh, and follow with a new cursor file",
+	return fmt.Errorf("the cursor is of another cluster than the one at %s, "+
+		"or is from before a restore or a recovery, so it is TRIMMED there. Check --addr. "+
+		"If that is right, read the counts afresh, and follow with a new cursor file",
 		strings.Join(c.Addr, ","))
 }
 

@@ -105,7 +105,7 @@ type shellCommand string
 func (c shellCommand) deliver(ctx context.Context, lines []byte) error {
 	consumer := exec.CommandContext(ctx, "/bin/sh", "-c", string(c))
 	consumer.Stdout, consumer.Stderr = os.Stdout, os.Stderr
-	// An interrupt ends the shell's children too. They could otherwise deliver old events after the next run's new ones.
+	// An interrupt ends the shell's children too. They could otherwise deliver old events after a new run's.
 	consumer.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	consumer.Cancel = func() error { return syscall.Kill(-consumer.Process.Pid, syscall.SIGKILL) }
 	input, err := consumer.StdinPipe()

@@ -86,7 +86,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 	outcome, err := bulk.Import(ctx, cluster, source, bulk.Options{
 		Again: c.Again, Create: c.Create, Progress: bar.show,
 		Problem: func(p bulk.LineError) { bar.clear(); fmt.Fprintln(problems, p) },
-		Prepare: func(ctx context.Context) error { return c.split(ctx, source) },
+		Prepare: func(ctx context.Context) error { return c.prepare(ctx, source) },
 	})
 	bar.clear()
 	if isRefusal(err) {
@@ -198,6 +198,17 @@ func (c *importCmd) checkMaySplit(ctx context.Context, source *bulk.Source) erro
 	if _, err := operator.Status(ctx); errors.Is(err, adminclient.ErrForbidden) {
 		return fmt.Errorf("splitting ahead of the data: %w", err)
 	}
+	return nil
+}
+
+// prepare splits ahead of the data. That only saves time, so unless --ranges has asked for it, a failure stops nothing.
+// A split needs this machine to reach each leader, and the rows can go through any node.
+func (c *importCmd) prepare(ctx context.Context, source *bulk.Source) error {
+	err := c.split(ctx, source)
+	if err == nil || c.Ranges != 0 || ctx.Err() != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "splitting ahead of the data has failed, so ranges will split as they grow: %v\n", err)
 	return nil
 }
 

@@ -66,7 +66,8 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		}
 		if s.Rearranging > 0 {
 			// The directory's range is among those that are rearranging, and not among the Ranges.
-			fmt.Fprintf(stdout, "The rules are not yet followed by %s.\n", plural(min(s.Rearranging, s.Ranges), "range"))
+			shown := min(s.Rearranging, s.Ranges)
+			fmt.Fprintf(stdout, "The rules are not yet followed by %s.\n", plural(shown, "range"))
 		}
 		if s.RuleObstacle != "" {
 			fmt.Fprintf(stdout, "  %s\n", s.RuleObstacle)

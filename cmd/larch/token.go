@@ -36,7 +36,8 @@ func (c *tokenCreateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if strings.Contains(c.Prefix, "*") {
-		fmt.Fprintln(os.Stderr, "A token's prefix has no wildcards, unlike a rule's: this one allows only keys with that star in them.")
+		fmt.Fprintln(os.Stderr, "A token's prefix has no wildcards, unlike a rule's: "+
+			"this one allows only keys with that star in them.")
 	}
 	cluster := c.admin()
 	defer cluster.Close()

@@ -217,7 +217,8 @@ func (v undoView) printOutcome(out io.Writer, verb string) {
 func (v undoView) printStanding(out io.Writer) {
 	const shownImports = 10
 	for _, other := range v.Standing[:min(len(v.Standing), shownImports)] {
-		fmt.Fprintf(out, "Still standing: this file's import of %s, whose keys begin at %s; to reverse it: larch undo %s\n",
+		fmt.Fprintf(out, "Still standing: this file's import of %s, whose keys begin at %s; "+
+			"to reverse it: larch undo %s\n",
 			other.Began.Format(time.RFC3339), legible(other.FirstKey), legible(other.ID))
 	}
 	if more := len(v.Standing) - shownImports; more > 0 {

@@ -109,6 +109,7 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [The manual and some messages misled a shop that followed them](small-faults-of-manual-and-messages.md)
 - [A store's token could steer an undo to another store's keys](record-steers-undo-to-other-keys.md)
 - [A following backup stopped for good when the authority was replaced](follower-outlives-its-authority.md)
+- [An import refused an export with --held, and failed for a split that it did not need](import-refused-needlessly.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
 - [A node that returned after `larch recover` undid later writes, and differed from the others](absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](activate-through-stale-node.md)

@@ -6,7 +6,8 @@ import (
 	"strings"
 )
 
-const refusalStands = " (a sale that was refused stays so; sell under a higher version, which a commit needs reserved first)"
+const refusalStands = " (a sale that was refused stays so; " +
+	"sell under a higher version, which a commit needs reserved first)"
 
 // A code means something else of a cart, or of an adjustment, than of one key.
 var (

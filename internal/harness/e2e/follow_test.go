@@ -135,7 +135,8 @@ func TestAnInterruptedFollowerEndsItsCommandsChildren(t *testing.T) {
 func TestFollowersOutlastTheirAuthority(t *testing.T) {
 	t.Parallel()
 	c, dir := startSecureOf(t, 1), t.TempDir()
-	archive, file, delivered := filepath.Join(dir, "backup"), filepath.Join(dir, "cursor"), filepath.Join(dir, "delivered")
+	archive := filepath.Join(dir, "backup")
+	file, delivered := filepath.Join(dir, "cursor"), filepath.Join(dir, "delivered")
 	c.follow(archive + " --certs " + c.admin)
 	c.followFeed(os.Stdout, "--cursor-file", file, "--exec", "cat >> "+delivered, "--certs", c.admin)
 	shows(t, contentOf(file), `\w`)

@@ -9,5 +9,6 @@ import (
 func TestThePodHasAFolderForTemporaryFiles(t *testing.T) {
 	manifest, err := os.ReadFile("../../../deploy/kubernetes/larch.yml")
 	must(t, err)
-	shows(t, func() string { return string(manifest) }, `(?s)\{name: tmp, mountPath: /tmp\}.*\{name: tmp, emptyDir: \{\}\}`)
+	shows(t, func() string { return string(manifest) },
+		`(?s)\{name: tmp, mountPath: /tmp\}.*\{name: tmp, emptyDir: \{\}\}`)
 }

@@ -345,7 +345,8 @@ func TestARestoreThatIsForbiddenWarnsOfNoFrozenNodes(t *testing.T) {
 	t.Parallel()
 	source, c, folder := start(t, devcluster.Config{Nodes: 1}), startSecureOf(t, 1), t.TempDir()
 	source.verb("backup " + folder).prints()
-	if said := c.verb("restore " + folder + " --certs " + c.admin).fails("Nothing was restored").stderr; strings.Contains(said, "frozen") {
+	said := c.verb("restore " + folder + " --certs " + c.admin).fails("Nothing was restored").stderr
+	if strings.Contains(said, "frozen") {
 		t.Errorf("the refusal is %q", said)
 	}
 	c.verb("restore " + folder + " --certs " + c.node).prints("Restored")

@@ -13,7 +13,8 @@ func TestTheStartOfAListingIsNotShownAsAKey(t *testing.T) {
 		counted.toShow.wanted.Store(true)
 		tally := counted.open()
 		for range sampleEvery {
-			tally.count(&command.Call{Request: command.Request{Key: "s/", Commands: []command.Command{{Op: op}}}}, false)
+			request := command.Request{Key: "s/", Commands: []command.Command{{Op: op}}}
+			tally.count(&command.Call{Request: request}, false)
 		}
 		if shown := counted.toShow.take(); slices.Contains(shown, "s/") != isKey {
 			t.Errorf("op %v shows %q", op, shown)

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
@@ -16,6 +17,8 @@ const (
 	// writeBytes and a row's counts fit in the 4 KiB that a pipe takes whole or not at all. Any one row is shorter.
 	writeBytes = 4000
 )
+
+var heldColumns = strings.Split(strings.TrimSpace(heldHeader), ",")
 
 // counted returns what a stock-take would find. The count on hand is more than that while a key is short, since it
 // covers the holds; restoring that count would put on sale units that are not there.

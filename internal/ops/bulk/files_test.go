@@ -239,6 +239,7 @@ func TestAnExportEscapesOnlyWhatItMust(t *testing.T) {
 // FuzzExportedKey checks the exports of this build, and those of builds that wrote each key as package csv does.
 func FuzzExportedKey(f *testing.F) {
 	seeds := []string{"=1+1", "'=1+1", "'=a,b", "'%20a", "'007", `="7"`, "'", "''", "Total", "1E+12", "a;1", "\u00a0a"}
+	seeds = append(seeds, "Key", "2027-01-09T00:00:00", "31.250")
 	seeds = append(seeds, "Bolt M8  40", "KEY", "a;b;1")
 	for _, key := range append(seeds, awkwardKeys()...) {
 		f.Add(key)
@@ -248,15 +249,19 @@ func FuzzExportedKey(f *testing.F) {
 		if key == "" || len(key) > command.MaxKeyBytes {
 			return
 		}
-		var now, earlier strings.Builder
-		Export(&now, func(yield func(client.Row, error) bool) {
+		var now, held, earlier strings.Builder
+		scan := func(yield func(client.Row, error) bool) {
 			yield(client.Row{Key: key, Stock: &client.Stock{OnHand: 7}}, nil)
-		})
+		}
+		Export(&now, scan)
+		ExportHeld(&held, scan)
 		csv.NewWriter(&earlier).WriteAll([][]string{header, {key, "7"}})
 		want := key + "=7"
 		for _, format := range []Format{{}, {ExactKeys: true}} {
-			if got, err := read(t, now.String(), format, pieceBytes); got != want {
-				t.Errorf("with %+v, %q gave %q, %v", format, &now, got, err)
+			for _, text := range []string{now.String(), held.String()} {
+				if got, err := read(t, text, format, pieceBytes); got != want {
+					t.Errorf("with %+v, %q gave %q, %v", format, text, got, err)
+				}
 			}
 		}
 		if got, err := read(t, earlier.String(), Format{ExactKeys: true}, pieceBytes); got != want {

@@ -59,7 +59,8 @@ func TestAnExportIsReadExactlyThoughItsReleaseEscapedMoreKeys(t *testing.T) {
 }
 
 func TestAnExportSurvivesASpreadsheet(t *testing.T) {
-	const changed = "31.250|007.10|14E2|1,5|.5|12%|(5)|$5|1 1/2|3/4|12-2027|1-2-3|12:30|2027-01-02 10:00|MAR2|2Sept|true"
+	const changed = "31.250|007.10|14E2|1,5|.5|12%|(5)|$5|1 1/2|" +
+		"3/4|12-2027|1-2-3|12:30|2027-01-02 10:00|MAR2|2Sept|true"
 	const guarded = "s17/Mint paste Total|-40C|=1+1"
 	for key := range strings.SplitSeq(changed+"|"+guarded, "|") {
 		cell := string(appendKey(nil, key))

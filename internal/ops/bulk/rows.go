@@ -340,7 +340,9 @@ func spelling(key string) []byte {
 
 // quotesAreExact reports whether the file may have been written for Larch, by a program that quotes a key to keep
 // its spaces. Shops' programs quote any cell that has a space, even a stray one.
-func (p *parser) quotesAreExact() bool { return p.separator == ',' && slices.Equal(p.columns, header) }
+func (p *parser) quotesAreExact() bool {
+	return p.separator == ',' && (slices.Equal(p.columns, header) || slices.Equal(p.columns, heldColumns))
+}
 
 func (p *parser) beginsWithQuote() bool { return strings.HasPrefix(strings.TrimSpace(p.text), `"`) }
 

@@ -347,7 +347,7 @@ func TestUndoNamesAKeyThatWouldOverflowAndReversesTheRest(t *testing.T) {
 	wantRows(t, s, "a,100\nb,1\n")
 }
 
-// A token for s2/ may write any record whose key ends in that, and the history of its own keys shows other imports' ids.
+// A token for s2/ may write any record whose key ends in that, and its keys' history shows other imports' ids.
 func TestARecordSteersNoUndoBeyondTheKeysOfItsWriter(t *testing.T) {
 	t.Parallel()
 	s := openShop(t)

@@ -20,8 +20,10 @@ var (
 	// numberValue matches 31.250, 1,5, 14E2, 12%, (5), $5 and 1 1/2.
 	numberValue = regexp.MustCompile(`^\(?[$€£]?(?:\d[\d.,]*|[.,]\d+)(?:[eE][-+]?\d+| \d+/\d+| ?[%€]|-)?\)?$`)
 	// momentValue matches 3/4, 1-2-3, 12:30, 2027-01-02 10:00, MAR2 and 2Mar.
-	momentValue = regexp.MustCompile(`^(?i:` + monthNumber + `[-/]` + dayOrYear + `|` + dayOrYear + `[-/]` + monthNumber +
-		`|` + numberedDay + `(?:[ T]` + timeOfDay + `)?|` + timeOfDay + `|` + monthName + `[-/. ]?` + dayOrYear +
+	momentValue = regexp.MustCompile(`^(?i:` + monthNumber + `[-/]` + dayOrYear +
+		`|` + dayOrYear + `[-/]` + monthNumber +
+		`|` + numberedDay + `(?:[ T]` + timeOfDay + `)?|` + timeOfDay +
+		`|` + monthName + `[-/. ]?` + dayOrYear +
 		`|` + dayOrYear + `[-/. ]?` + monthName + `(?:[-/. ]?` + dayOrYear + `)?)$`)
 )
 

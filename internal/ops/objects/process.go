@@ -65,11 +65,13 @@ func (p *processKeys) Retrieve() (credentials.Value, error) { return p.RetrieveW
 func (p *processKeys) RetrieveWithCredContext(*credentials.CredContext) (none credentials.Value, _ error) {
 	words, err := shlex.Split(p.commandLine)
 	if err != nil || len(words) == 0 {
-		return none, errors.New("the AWS profile's credential_process cannot be run: name a program, and close each quote")
+		return none, errors.New("the AWS profile's credential_process cannot be run: " +
+			"name a program, and close each quote")
 	}
 	output, err := exec.Command(words[0], words[1:]...).Output()
 	if failed, ran := errors.AsType[*exec.ExitError](err); ran {
-		return none, fmt.Errorf("the AWS profile's credential_process failed: %w: %.300q", err, bytes.TrimSpace(failed.Stderr))
+		return none, fmt.Errorf("the AWS profile's credential_process failed: %w: %.300q",
+			err, bytes.TrimSpace(failed.Stderr))
 	} else if err != nil {
 		return none, fmt.Errorf("the AWS profile's credential_process cannot be run: %w", err)
 	}
@@ -78,8 +80,8 @@ func (p *processKeys) RetrieveWithCredContext(*credentials.CredContext) (none cr
 		Expiration                                 time.Time
 	}
 	if err := json.Unmarshal(output, &keys); err != nil || keys.AccessKeyID == "" || keys.SecretAccessKey == "" {
-		return none, errors.New("the AWS profile's credential_process must print JSON with AccessKeyId and SecretAccessKey, " +
-			"and any Expiration in RFC 3339")
+		return none, errors.New("the AWS profile's credential_process must print JSON " +
+			"with AccessKeyId and SecretAccessKey, and any Expiration in RFC 3339")
 	}
 	if p.neverExpire = keys.Expiration.IsZero(); !p.neverExpire {
 		p.renewal.SetExpiration(keys.Expiration, credentials.DefaultExpiryWindow)
