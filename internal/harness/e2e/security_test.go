@@ -370,3 +370,16 @@ func TestARevokedTokensHTTPConnectionIsClosed(t *testing.T) {
 		return fmt.Errorf("the reply is %v, and closes its connection: %v", reply.Status, reply.Close)
 	})
 }
+
+func TestARestoreThatIsForbiddenWarnsOfNoFrozenNodes(t *testing.T) {
+	t.Parallel()
+	source, c, folder := start(t, devcluster.Config{Nodes: 1}), startSecureOf(t, 1), t.TempDir()
+	source.verb("backup " + folder).prints()
+	said := c.verb("restore " + folder + " --certs " + c.admin).fails("Nothing was restored").stderr
+	if strings.Contains(said, "frozen") {
+		t.Errorf("the refusal is %q", said)
+	}
+	c.verb("restore " + folder + " --certs " + c.node).prints("Restored")
+	c.token("till --role write")
+	c.verb("token revoke till --certs " + c.admin).prints("Revoked") // since this restore has given up no node
+}
