@@ -125,7 +125,7 @@ func (f *modelFleet) balance(n *modelNode, heard []placement.Load) (transfers in
 		return 0
 	}
 	s := n.led[best]
-	if !b.WorthTransferring(s.Weight, n.load, taker.load) || !taker.budget.Take(f.now, taker.replicas) {
+	if !b.WorthTransferring(s.Weight, n.load, taker.load) || !taker.budget.Take(f.now, taker.replicas, false) {
 		return 0
 	}
 	n.led, n.load.Led = slices.Delete(n.led, best, best+1), n.load.Led.Plus(-1, s.Weight)
@@ -147,14 +147,14 @@ func TestLargeUnequalFleetsComeToRest(t *testing.T) {
 				n.limit = 0.7 * modelNodeRate
 			}
 		}
-		first, later := f.run(time.Minute), f.run(3*time.Minute)
+		first, later := f.run(firstCutAfter+50*time.Second), f.run(3*time.Minute)
 		overloaded := 0
 		for _, n := range f.nodes[1:] {
 			if n.rate() > n.limit {
 				overloaded++
 			}
 		}
-		t.Logf("%d transfers in the first minute and %d in the next three; %d nodes stay overloaded", first, later, overloaded)
+		t.Logf("%d transfers at first and %d in the next three minutes; %d nodes stay overloaded", first, later, overloaded)
 		if later > nodes/100 || overloaded > 0 {
 			t.Error("the fleet has not come to rest")
 		}

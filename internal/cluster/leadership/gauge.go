@@ -16,9 +16,11 @@ const (
 
 	// pressureLasts is how long a node counts as pressed after the last sign of it. Refusals come in bursts.
 	pressureLasts = 2 * time.Second
-	// A node lowers its level after firstCutAfter of pressure, which outlasts a cold start or a compaction. Each
-	// further step takes nextCutAfter, in which the last one's transfers are made and the probes see their effect.
-	firstCutAfter, nextCutAfter = 10 * time.Second, 5 * time.Second
+	// A node lowers its level after firstCutAfter of unbroken pressure. That outlasts a cold start, a compaction, and the
+	// spells of about 30 s in which hosts take a virtual machine's processors; admission sees a node through those. Each
+	// further step under the same pressure takes nextCutAfter, in which the last one's transfers are made and the probes
+	// see their effect. So does the step that takes back a rise.
+	firstCutAfter, nextCutAfter = 35 * time.Second, 5 * time.Second
 	// mostExcess is how much more a node may carry for its capacity than a neighbour at ease, and still blame itself
 	// for its pressure. Beyond that the load is to blame, as with one hot key, and would press any node that took it.
 	mostExcess = 1.5
@@ -27,10 +29,6 @@ const (
 	// riseEvery.
 	firstHold, longestHold = 5 * time.Minute, time.Hour
 	riseEvery              = 15 * time.Second
-
-	// A node has room to spare, and needs no hold, while a step up would leave its processors less than roomyShare as
-	// occupied as they were under pressure. It then rises by up to mostRise in each nextCutAfter.
-	roomyShare, mostRise = 0.95, 2
 
 	// evidenceTime is how long the probes take to forget a node's past. One that is still impaired so long after it has
 	// withdrawn is impaired whatever it leads, and one that has been prompt for so long leads again.
@@ -84,7 +82,7 @@ func (n Neighbourhood) canSpareOne() bool {
 type Signs struct {
 	liveness.Processors
 	liveness.Finding
-	Shedding bool // it has just refused commands for its load
+	Shedding bool // it is refusing commands for its load, and not only for a burst or a pause
 	// Importing says that an import has the whole node. That goes as fast as the node can, so the pressure that it
 	// causes says nothing of how many callers the node could serve.
 	Importing bool
@@ -101,57 +99,22 @@ type Outcome struct {
 // Gauge finds a node's capacity by feedback. It is pure, and the zero Gauge is that of a healthy node.
 //
 // A node that has been relieved always looks well, so looking well is no reason to give it the same load again. Its
-// level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold. But processors that
-// have fallen idle are a reason: whatever took them has gone, as a virtual machine's noisy neighbour does in seconds.
-// Without that rule, spells that strike every node in turn would lower all levels faster than any could rise.
+// level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold.
 type Gauge struct {
 	cores int
 	level float64
 
-	// The node is pressed until pressedUntil, and has been without a break since pressedSince or its last step down.
-	pressedSince, pressedUntil time.Duration
+	// The node is pressed until pressedUntil. If the pressure lasts without a break until cutAt, the level falls.
+	pressedUntil, cutAt time.Duration
+	settlesAt           time.Duration // firstCutAfter from the last step down
 	// The level rises at riseAt, after a hold that is zero unless the node has had one lately.
 	hold, riseAt time.Duration
 	isRising     bool // the hold is over, so a step down is a relapse
 
-	room       room
 	withdrawal withdrawal
 	// The node does not withdraw before staysUntil, since its last withdrawal turned out to be a mistake.
 	staysUntil time.Duration
 	isNeeded   bool // the mistake was that its neighbours could not cope, so until then it bears being impaired
-}
-
-// room compares how occupied a node's processors are with how they were when its level last fell.
-type room struct {
-	pressedSum, pressedCount float64 // over the signs of the present pressure
-	whenLowered              float64 // their mean then
-	// mostSince is the most that they have been since a time, at which the node was last pressed or judged.
-	mostSince float64
-	since     time.Duration
-}
-
-func (r *room) notePressed(now time.Duration, occupied float64) {
-	r.pressedSum, r.pressedCount, r.mostSince, r.since = r.pressedSum+occupied, r.pressedCount+1, 0, now
-}
-
-func (r *room) noteLowered(now time.Duration) {
-	if r.pressedCount > 0 {
-		*r = room{whenLowered: r.pressedSum / r.pressedCount, since: now}
-	}
-}
-
-// rise returns by what factor a node that is not pressed may raise its level now. Even if all of its processors' work
-// grew with its level, they would stay less occupied than they were under pressure.
-func (r *room) rise(now time.Duration, occupied float64) float64 {
-	r.pressedSum, r.pressedCount, r.mostSince = 0, 0, max(r.mostSince, occupied)
-	if now < r.since+nextCutAfter {
-		return 1
-	}
-	most, allowed := r.mostSince, roomyShare*r.whenLowered
-	if r.mostSince, r.since = 0, now; most/step >= allowed {
-		return 1
-	}
-	return min(allowed/most, mostRise)
 }
 
 // withdrawal is a spell in which a node leads nothing, because it is impaired.
@@ -169,10 +132,9 @@ func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
 	}
 	if s.Shedding || s.Overworked || s.Impaired != "" {
 		if now >= g.pressedUntil {
-			g.pressedSince = now
+			g.cutAt = now + g.patience(now)
 		}
 		g.pressedUntil = now + pressureLasts
-		g.room.notePressed(now, s.Occupied)
 	}
 	switch {
 	case g.withdrawal.cause != "":
@@ -222,14 +184,18 @@ func (g *Gauge) reviewWithdrawal(now time.Duration, s Signs) {
 	*w = withdrawal{}
 }
 
-func (g *Gauge) bearPressure(now time.Duration, s Signs) {
-	patience := nextCutAfter
-	if g.level == 1 {
-		patience = firstCutAfter
+// patience is for how long a new pressure is borne. One that follows a step, up or down, shows that step to be wrong.
+func (g *Gauge) patience(now time.Duration) time.Duration {
+	if g.isRising || now < g.settlesAt {
+		return nextCutAfter
 	}
+	return firstCutAfter
+}
+
+func (g *Gauge) bearPressure(now time.Duration, s Signs) {
 	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.Importing || !s.doesBetter() {
-		g.pressedSince = now
-	} else if lastSign := g.pressedUntil - pressureLasts; lastSign >= g.pressedSince+patience {
+		g.cutAt = now + g.patience(now)
+	} else if lastSign := g.pressedUntil - pressureLasts; lastSign >= g.cutAt {
 		g.lower(now, step)
 	}
 }
@@ -239,16 +205,13 @@ func (g *Gauge) lower(now time.Duration, by float64) {
 		g.hold = min(2*g.hold, longestHold)
 	}
 	g.level, g.hold, g.isRising = max(g.level*by, leastLevel), max(g.hold, firstHold), false
-	g.pressedSince, g.riseAt = now, now+g.hold
-	g.room.noteLowered(now)
+	g.settlesAt, g.cutAt, g.riseAt = now+firstCutAfter, now+nextCutAfter, now+g.hold
 }
 
 func (g *Gauge) recover(now time.Duration, s Signs) {
 	// If the others are pressed in its stead, a node tries again at once, unless a second try has failed already.
 	mayRetry := s.isMostlyPressed() && g.hold == firstHold && !g.isRising && now >= g.pressedUntil+nextCutAfter
-	switch rise := g.room.rise(now, s.Occupied); {
-	case g.level < 1 && rise > 1:
-		g.level = min(g.level*rise, 1)
+	switch {
 	case g.level < 1 && (now >= g.riseAt || mayRetry):
 		g.level, g.riseAt, g.isRising = min(g.level/step, 1), now+riseEvery, true
 	case g.level == 1 && now >= g.riseAt+g.hold:

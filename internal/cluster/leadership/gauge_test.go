@@ -107,25 +107,38 @@ func TestAWeakNodeFindsItsShareWithinAMinuteAndIsTriedLessAndLessOften(t *testin
 }
 
 // The host of each machine in turn takes most of its processors, for half a minute.
-func TestSpellsOfStolenTimeDoNotAddUp(t *testing.T) {
-	g := newGroup(300, 100, 100, 100, 100, 100, 100)
-	g.occupied = func(node int) float64 { return min(1, 1-g.limits[node]/200+g.led(node)/200) } // following takes half
+func TestSpellsOfStolenTimeChangeNothing(t *testing.T) {
+	g, changes := newGroup(300, 100, 100, 100, 100, 100, 100), 0
 	for spell := range 12 {
 		g.limits[spell%4] = 20
-		if g.run(30 * time.Second); g.outcomes[spell%4].Level > step*step {
-			t.Errorf("in spell %d the level stays at %.2f", spell, g.outcomes[spell%4].Level)
-		}
+		changes += g.run(30 * time.Second)
 		g.limits[spell%4] = 100
 	}
-	g.run(30 * time.Second)
-	for node := range g.limits {
-		if led := g.led(node); led < 35 || led > 65 {
-			t.Errorf("node %d leads %.0f, where an even share is 50", node, led)
-		}
+	if changes > 0 {
+		t.Errorf("there were %d changes", changes)
 	}
 }
 
-func TestANodeRisesEarlyOnlyIfItsProcessorsHaveMoreRoomThanUnderPressure(t *testing.T) {
+// Each spell is long enough to lower the level. Processors that are idle between the spells are no reason to raise it.
+func TestLongSpellsChangeALevelEverLessOften(t *testing.T) {
+	g := newGroup(240, 100, 100, 100)
+	g.occupied = func(node int) float64 { return min(1, g.led(node)/g.limits[node]) }
+	spells := func(n int) (changes int) {
+		for range n {
+			g.limits[0] = 55
+			changes += g.run(time.Minute)
+			g.limits[0] = 150
+			changes += g.run(time.Minute)
+		}
+		return changes
+	}
+	spells(60)
+	if changes := spells(30); changes > 6 {
+		t.Errorf("there were %d changes in the third hour", changes)
+	}
+}
+
+func TestALoweredLevelIsHeldWhateverTheNodeWasShortOf(t *testing.T) {
 	for name, occupied := range map[string]func(shareOfLimit float64) float64{
 		"short of processors": func(share float64) float64 { return min(share, 1) },
 		"short of disk":       func(share float64) float64 { return 0.2 + share/10 },

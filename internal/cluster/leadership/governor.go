@@ -33,7 +33,7 @@ type Config struct {
 
 // Self is the node that a Governor looks after. None of the functions may block.
 type Self struct {
-	Shedding  func() bool   // it has just refused commands for its load
+	Shedding  func() bool   // see Signs
 	Importing func() bool   // see Signs
 	Load      func() string // as its heartbeats carry it
 }

@@ -1,8 +1,8 @@
 // Package readiness tells when a node that has just started can stand in for any other.
 //
-// That is so once each of its replicas may vote, has the log that its leader has, and has
-// applied it. Only a leader knows whether a follower is current, or even that it should
-// exist, so the node asks its neighbours. Whoever restarts nodes in turn waits for this.
+// That is so once each of its replicas may vote, has the log that its leader has, has applied it, and has its files in
+// memory as far as that allows. Only a leader knows whether a follower is current, or even that it should exist, so the
+// node asks its neighbours. Whoever restarts nodes in turn waits for this.
 //
 // A node that has heard from none of its neighbours is not ready, so a whole cluster must be started in parallel.
 // Otherwise the answer does not wait for ever on other nodes' troubles, and it never turns back to no.
@@ -54,6 +54,9 @@ type Config struct {
 	Liveness *liveness.Tracker
 	Replicas func() []host.Status
 	Wanted   func() int // the voters that a range should have
+	// Warm begins to read a range's files into memory, and reports whether the node could now lead it without waiting
+	// for the disk. It must not block.
+	Warm func(keyspace.RangeID) bool
 }
 
 // Probe follows one node's catching up, and answers its neighbours' questions about theirs.
@@ -62,11 +65,14 @@ type Probe struct {
 	asking, answering *sched.Serial
 
 	mu       sync.Mutex
-	obstacle error                      // nil once the node has caught up
+	obstacle error                      // nil once the node is ready
 	askers   map[keyspace.NodeID]uint64 // their boots
 	answers  map[keyspace.NodeID]report
 
-	ranges map[keyspace.RangeID]*progress // belongs to the round
+	// These belong to the round.
+	ranges      map[keyspace.RangeID]*progress
+	hasCaughtUp bool
+	cold        []keyspace.RangeID // once it has caught up, the ranges in which it votes and that it has yet to warm
 }
 
 // A standing is what a range's leader says of the asker. The numbers are part of the wire format.
@@ -107,7 +113,7 @@ func Start(cfg Config) *Probe {
 	return p
 }
 
-// Obstacle says what the node has yet to catch up with, or returns nil.
+// Obstacle says why the node is not ready, or returns nil.
 func (p *Probe) Obstacle() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -115,9 +121,9 @@ func (p *Probe) Obstacle() error {
 }
 
 func (p *Probe) round() {
-	reported, obstacle := p.poll()
+	obstacle := p.catchUp()
 	if obstacle == nil {
-		obstacle = p.review(reported)
+		obstacle = p.warmUp()
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -127,6 +133,36 @@ func (p *Probe) round() {
 		return
 	}
 	p.cfg.Runtime.After(askPeriod, p.asking.Wake)
+}
+
+// catchUp says what the node has yet to catch up with.
+func (p *Probe) catchUp() error {
+	if p.hasCaughtUp {
+		return nil
+	}
+	reported, obstacle := p.poll()
+	if obstacle == nil {
+		obstacle = p.review(reported)
+	}
+	if obstacle != nil {
+		return obstacle
+	}
+	p.hasCaughtUp = true
+	for _, s := range p.cfg.Replicas() {
+		if self, isMember := s.Range.On(p.cfg.Node); isMember && !self.Learner {
+			p.cold = append(p.cold, s.Range.ID)
+		}
+	}
+	return nil
+}
+
+// warmUp says which files the node has yet to read. The next node to stop may hand it any range in which it votes, and
+// waits only seconds. The files are read after the catch-up, which would otherwise replace them, and is more urgent.
+func (p *Probe) warmUp() error {
+	if p.cold = slices.DeleteFunc(p.cold, p.cfg.Warm); len(p.cold) == 0 {
+		return nil
+	}
+	return fmt.Errorf("this node is still reading the files of %d ranges, such as r%d", len(p.cold), p.cold[0])
 }
 
 // poll asks every live neighbour again, and puts together what they last said.

@@ -58,6 +58,7 @@ func (p *pair) start(id keyspace.NodeID, replicas func() []host.Status) *readine
 	sched.Every(rt, time.Second, func() { tracker.Watch(3 - id) })
 	probe := readiness.Start(readiness.Config{
 		Node: id, Runtime: rt, Network: port, Mux: mux, Liveness: tracker, Replicas: replicas, Wanted: func() int { return 2 },
+		Warm: func(keyspace.RangeID) bool { return true },
 	})
 	port.Listen()
 	return probe

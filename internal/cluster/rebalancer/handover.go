@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
 // This file gives away the leaderships of a node that is told to stop. The others will be near their limits without it.
@@ -33,12 +34,13 @@ func (s *Rebalancer) HandOver(ended func()) {
 		if s.leaders.hasCallers() {
 			perStep = 1 + perStep/handOverSteps
 		}
-		s.leaders.handOver(perStep, deadline, ended)
+		s.leaders.handOver(s.balancer, perStep, deadline, ended)
 	})
 }
 
-// handOver takes one step, and plans the next.
-func (l *leaders) handOver(perStep int, deadline time.Duration, ended func()) {
+// handOver takes one step, and plans the next. All steps choose by one balancer, which counts each range as its heir's.
+// A later round's would go by heartbeats that do not show the last steps yet, and choose the same heir again.
+func (l *leaders) handOver(heirs *placement.Balancer, perStep int, deadline time.Duration, ended func()) {
 	led := l.stillLed()
 	slices.SortFunc(led, func(a, b *ledRange) int {
 		return cmp.Or(cmp.Compare(b.meter.smooth, a.meter.smooth), cmp.Compare(a.ID, b.ID))
@@ -46,10 +48,10 @@ func (l *leaders) handOver(perStep int, deadline time.Duration, ended func()) {
 	begun, isUnderWay := 0, false
 	for _, w := range led {
 		isUnderWay = isUnderWay || w.move != nil && w.move.transferee != 0
-		if begun == perStep || w.busy() || w.isHandedOver || l.balancer == nil {
+		if begun == perStep || w.busy() || w.isHandedOver || heirs == nil {
 			continue
 		}
-		if heir := l.balancer.Heir(&w.Range, func(keyspace.NodeID) bool { return true }); heir != 0 {
+		if heir := heirs.Heir(&w.Range, l.canInherit); heir != 0 {
 			w.isHandedOver = true
 			l.mover.begin(newTransfer(w, l.cfg.Node, heir, observe.TransferForStop))
 			begun++
@@ -59,7 +61,13 @@ func (l *leaders) handOver(perStep int, deadline time.Duration, ended func()) {
 		ended()
 		return
 	}
-	l.after(handOverPeriod, func() { l.handOver(perStep, deadline, ended) })
+	l.after(handOverPeriod, func() { l.handOver(heirs, perStep, deadline, ended) })
+}
+
+// canInherit allows for what has become of a node since the handover began.
+func (l *leaders) canInherit(id keyspace.NodeID) bool {
+	n := l.cfg.Liveness.Get(id)
+	return n.Fit() && !n.Leaving
 }
 
 // stillLed returns, in no order, those of the last round's ranges that are led here now.

@@ -55,8 +55,10 @@ func inherited(rate float64) meter {
 
 func (m *meter) read(commands uint64, now time.Duration) {
 	if elapsed := now - m.at; m.at != 0 && elapsed > 0 && commands >= m.commands {
+		before := m.latest
 		m.latest = float64(commands-m.commands) / elapsed.Seconds()
-		if expected := m.smooth * elapsed.Seconds(); expected > 20 && m.latest < m.smooth/4 {
+		// One low reading may be a pause, whose callers the next reading counts.
+		if expected := m.smooth * elapsed.Seconds(); expected > 20 && max(before, m.latest) < m.smooth/4 {
 			m.age = 0 // a burst is over, and nothing should be moved on its account
 		}
 		m.age += elapsed

@@ -161,7 +161,7 @@ func (r *receiver) consider(from keyspace.NodeID, o message) message {
 		return answer
 	}
 	p := promise{role: o.role, leads: o.leads, weight: o.weight, until: r.now() + restTime, isPaid: o.role == lead && r.isForBalance(from, o)}
-	if p.isPaid && !r.budget.Take(r.now(), r.current.Held[placement.Count]) {
+	if p.isPaid && !r.budget.Take(r.now(), r.current.Held[placement.Count], r.isPressed(from)) {
 		return answer
 	}
 	if o.role == take || o.role == shed {

@@ -62,9 +62,8 @@ func (r *receiver) isPressed(id keyspace.NodeID) bool {
 }
 
 // isForBalance reports whether a leadership is offered only for the sake of balance, and so must be paid for.
-// One that relieves a pressed node is not, or a node that had spent its budget would stay idle beside an overload.
 func (r *receiver) isForBalance(from keyspace.NodeID, o message) bool {
-	if isScattered := o.yes; isScattered || r.isStopping(from) || r.isPressed(from) {
+	if isScattered := o.yes; isScattered || r.isStopping(from) {
 		return false
 	}
 	status, isHeld := r.cfg.Host.Replica(o.rangeID)

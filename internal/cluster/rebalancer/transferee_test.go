@@ -1,11 +1,9 @@
 package rebalancer_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 )
 
@@ -42,11 +40,12 @@ func TestANodeThatReturnsLeadsABusyRangeOnlyOnceItHasWarmedIt(t *testing.T) {
 // Whoever reboots machines in turn stops the next as soon as the last one is ready.
 func TestANodeIsNotReadyForTheNextStopWhileItIsCold(t *testing.T) {
 	s, resume := newShopWithColdNode(t)
-	defer resume()
-	var shown error
-	if isReady := s.Await(100*time.Millisecond, 7*time.Second, s.Machine(2).Ready); isReady {
-		s.Require("the next node has left", 10*time.Second, leave(s.Machine(3)))
-		shown = fmt.Errorf("n2 was ready before it had read a file, so n1 now leads %d ranges, and n2 leads %d", s.leaders(1), s.leaders(2))
+	if s.Await(100*time.Millisecond, 7*time.Second, s.Machine(2).Ready) {
+		t.Fatal("n2 is ready, and has read no file")
 	}
-	knownissue.Expect(t, "busy-stop-refuses", shown)
+	resume()
+	s.Require("n2 is ready", 3*time.Second, s.Machine(2).Ready)
+	if s.Require("the next node has left", 10*time.Second, leave(s.Machine(3))); s.leaders(2) < s.ranges/3 {
+		t.Errorf("n1 now leads %d ranges, and n2 leads %d", s.leaders(1), s.leaders(2))
+	}
 }

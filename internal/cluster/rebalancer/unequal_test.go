@@ -11,7 +11,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 )
 
@@ -157,11 +156,9 @@ func TestNodesWhoseHostsStealTimeComeToRest(t *testing.T) {
 	c.watch(30 * time.Second)
 	spell(0)
 	spell(1)
-	var churn error
-	if elections := spell(2) + spell(3); elections > len(c.Machines)/2 {
-		churn = fmt.Errorf("there were %d elections in the second minute", elections)
+	if elections := spell(2) + spell(3); elections > 0 {
+		t.Errorf("there were %d elections in the second minute", elections)
 	}
-	knownissue.Expect(t, "stolen-time-brings-refusals", churn)
 }
 
 func TestAnOverloadThatAllNodesShareMovesNothing(t *testing.T) {

@@ -3,7 +3,7 @@ package main
 // These keep a node that has fallen behind from catching up. None changes an answer.
 var _ = register([]bug{
 	{name: "limit-starves-its-node", unit: "multiraft/admission", edits: []edit{
-		{"multiraft/admission/limit.go", "l.rate*(work-standing.diskWait).Seconds()", "0*l.rate*work.Seconds()"},
+		{"multiraft/admission/limit.go", "rate*(work-standing.diskWait).Seconds()", "0*rate*work.Seconds()"},
 	}},
 	{name: "backlog-is-never-refused", unit: "multiraft/admission", edits: []edit{
 		{"multiraft/admission/limit.go", " && int64(backlogMillis) <= b.backlogMillis", ""},

@@ -18,7 +18,7 @@ var _ = register([]bug{
 		{"multiraft/replica/election.go", "turn := nearer + ", "turn := 1 - min(nearer, 1) + "},
 	}},
 	{name: "relieved-node-takes-its-load-back", unit: "cluster/leadership", edits: []edit{
-		{"cluster/leadership/gauge.go", "now, now+g.hold", "now, now"},
+		{"cluster/leadership/gauge.go", "nextCutAfter, now+g.hold", "nextCutAfter, now"},
 	}},
 	{name: "transfers-cost-nothing", unit: "cluster/rebalancer", edits: []edit{
 		{"cluster/leadership/budget.go", "b.spent += price(replicas)", ""},

@@ -10,7 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/server/core"
 )
 
-// These tests are of open bugs that show at the peak. Their node serves about 15 reads a millisecond.
+// These tests are of the peak. Their node serves about 15 reads a millisecond.
 
 // The Redis and gRPC ports hand their commands to their node's router. That node has room here, so its ports would admit all.
 // Simulated processors cost nothing, so the bug shows only in the first second of an overload.
@@ -47,13 +47,11 @@ func TestANodeWithRoomRefusesNothingThoughItsHostStealsTime(t *testing.T) {
 	if calm, _ := w.offer(perMilli, time.Second); calm.refused > 0 {
 		t.Fatalf("%d reads are refused while nothing is stolen", calm.refused)
 	}
-	var refusals error
-	for second := 0; second < 5 && refusals == nil; second++ {
+	for second := range 5 {
 		leader.Process().Pause()
 		w.After(stolen, leader.Process().Resume)
 		if reads, _ := w.offer(perMilli, time.Second); reads.refused > 0 {
-			refusals = fmt.Errorf("in second %d, %d reads of %d were refused", second, reads.refused, perMilli*1000)
+			t.Errorf("in second %d, %d reads of %d were refused", second, reads.refused, perMilli*1000)
 		}
 	}
-	knownissue.Expect(t, "stolen-time-brings-refusals", refusals)
 }

@@ -203,6 +203,7 @@ func (q *Quota) Close() {
 	if q.refused == 0 {
 		return
 	}
+	l.refused.Add(int64(q.refused))
 	l.refusingUntil.Store(int64(c.rt.Now() + staysInForce))
 	if q.stage == Routing { // a port words its refusals itself
 		c.refused[command.Overloaded].Add(q.refused)
@@ -216,7 +217,8 @@ func (c *Controller) sample(now time.Duration) {
 
 	busy := false // a quiet node's workers are left asleep
 	for i := range c.limits {
-		busy = busy || c.limits[i].underWay.Load() >= leastCalls/2 || c.limits[i].refusing(now)
+		l := &c.limits[i]
+		busy = busy || max(l.underWay.Load(), int64(l.queue.arrears)) >= leastCalls/2 || l.refusing(now)
 	}
 	seen := reading{refusesEnough: c.weighRefusals(elapsed), followersLag: c.followersLag()}
 	if busy && c.front != nil {

@@ -10,7 +10,7 @@ const (
 	// target is the time that a task may wait for a processor and in all the pools together. A write waits in each
 	// more than once.
 	target = 18 * time.Millisecond
-	// hiccup is the longest pause whose backlog of calls may all be under way together.
+	// hiccup is how long the calls last, at the usual rate, that may come in one burst.
 	hiccup = 90 * time.Millisecond
 	// leastWork is how long the calls last that may be under way, however long tasks have waited for the processors.
 	leastWork = 60 * time.Millisecond
@@ -87,6 +87,10 @@ func (s *standingWait) follow(wait, elapsed time.Duration) time.Duration {
 // behind, shrink for as long as tasks wait so, and grow while they do not. Time spent on the network or in a sync is
 // no queue of this node's, and is not counted.
 //
+// A node that is catching up after a pause is not overloaded, however late its tasks are. Its bounds do not shrink, and
+// leave room for all that the pause has left; see queue. A node that is overloaded already gets no such room, since
+// it has no time to spare in which to catch up.
+//
 // Refusing need not shorten the tasks' wait. Processors may be taken by a catch-up or by another process, and a round
 // has fixed costs, which smaller batches only make dearer. So the bounds stop shrinking while they still leave the node
 // tens of milliseconds of work, and a call is refused only when others can use its processor. See
@@ -97,19 +101,41 @@ func (s *standingWait) follow(wait, elapsed time.Duration) time.Duration {
 // See journal/refusing-at-the-door.md.
 type limit struct {
 	calls, backlogMillis atomic.Int64 // the bounds in force
-	refusingUntil        atomic.Int64
+	refusingUntil        atomic.Int64 // staysInForce after the last refusal
+	overloadedUntil      atomic.Int64 // staysInForce after refusals had last gone on for responseTime
 	credit               atomic.Int64 // admitted calls that have yet to pay for a favour; see callsPerFavour
-	// These are since the last sample.
-	underWay, admitted atomic.Int64
+	underWay             atomic.Int64 // when a quota was last opened, or notOpened if none was since the last sample
+	admitted, refused    atomic.Int64 // since the last sample
 
 	// These are under Controller.mu.
 	floorEndsAt        float64
 	share              float64 // of the bounds with which it begins
-	open, rate         float64 // usually: calls under way, and calls a second
+	queue              queue
 	turnWait, diskWait standingWait
+	// The present run of refusals has gone on for refusedFor of running time, and has had none for calmFor.
+	refusedFor, calmFor time.Duration
 }
 
+const notOpened = -1
+
 func (l *limit) refusing(now time.Duration) bool { return int64(now) < l.refusingUntil.Load() }
+
+func (l *limit) overloaded(now time.Duration) bool { return int64(now) < l.overloadedUntil.Load() }
+
+// followRefusals finds the stage overloaded once it has been refusing for responseTime, with no break of linger.
+// A single burst is refused sooner than that.
+func (l *limit) followRefusals(now, elapsed time.Duration, refused int64) {
+	l.refusedFor, l.calmFor = l.refusedFor+min(elapsed, longestSample), l.calmFor+elapsed
+	if l.calmFor > linger {
+		l.refusedFor = 0
+	}
+	if refused == 0 {
+		return
+	}
+	if l.calmFor = 0; l.refusedFor >= responseTime {
+		l.overloadedUntil.Store(int64(now + staysInForce))
+	}
+}
 
 func (l *limit) inForce() bounds { return bounds{l.calls.Load(), l.backlogMillis.Load()} }
 
@@ -119,35 +145,45 @@ func (l *limit) enforce(b bounds) {
 }
 
 func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
-	weight := min(1, float64(elapsed)/float64(averagingPeriod))
-	l.rate += weight * (float64(l.admitted.Swap(0))/elapsed.Seconds() - l.rate)
-	l.open += weight * (float64(l.underWay.Swap(0)) - l.open)
-
-	delay := seen.delay()
-	if delay > target { // if the process stood still, that time tells nothing of its queues
-		elapsed = min(elapsed, 4*samplePeriod)
+	delay, t := seen.delay(), traffic{l.admitted.Swap(0), l.refused.Swap(0), l.underWay.Swap(notOpened)}
+	if t.underWay == notOpened {
+		t.underWay = l.queue.underWay
 	}
+	isLate, isRefusing := delay > target, l.refusing(now)
+	l.queue.follow(elapsed, isLate, t)
+	l.followRefusals(now, elapsed, t.refused)
+	if isLate { // if the process stood still, that time tells nothing of its queues
+		elapsed = min(elapsed, longestSample)
+	}
+	seen.turnWait, seen.diskWait = l.turnWait.follow(seen.turnWait, elapsed), l.diskWait.follow(seen.diskWait, elapsed)
+	if (isLate || isRefusing) && l.queue.isCatchingUp() && !l.overloaded(now) {
+		l.enforce(bounds{int64(l.queue.ceiling() + l.queue.arrears), unbounded.backlogMillis})
+		return
+	}
+
 	leastShare := float64(leastPatience) / float64(mostPatience)
 	ease := float64(target-delay) / float64(max(target, delay))
-	if ease > 0 && l.refusing(now) {
+	if ease > 0 && isRefusing {
 		ease /= slowGrowth
 	}
 	l.share = min(1, max(leastShare, l.share*math.Exp(ease*float64(elapsed)/float64(responseTime))))
-	seen.turnWait, seen.diskWait = l.turnWait.follow(seen.turnWait, elapsed), l.diskWait.follow(seen.diskWait, elapsed)
-	if delay > target || l.refusing(now) {
-		l.enforce(l.boundsFor(seen))
+	if isLate || isRefusing {
+		l.enforce(l.boundsFor(seen, l.overloaded(now)))
 	} else {
 		l.enforce(unbounded)
 	}
 }
 
 // boundsFor takes the waits that are standing.
-func (l *limit) boundsFor(standing reading) bounds {
-	ceiling := max(burstCalls, l.open+l.rate*hiccup.Seconds())
+func (l *limit) boundsFor(standing reading, isOverloaded bool) bounds {
+	rate := l.queue.usualRate
+	if !isOverloaded { // in an overload the usual rate soon is all that the node can do, and is the steadier measure
+		rate = max(rate, l.queue.recentRate)
+	}
 	work := time.Duration(float64(leastWork) * max(0, 1-standing.followersLag/l.floorEndsAt))
 	// A queue for the disk is work in hand, however few calls are in it.
-	floor := max(leastCalls, l.rate*(work-standing.diskWait).Seconds())
-	calls, patience := int64(max(floor, l.share*ceiling)), time.Duration(l.share*float64(mostPatience))
+	floor := max(leastCalls, rate*(work-standing.diskWait).Seconds())
+	calls, patience := int64(max(floor, l.share*l.queue.ceiling())), time.Duration(l.share*float64(mostPatience))
 	switch {
 	case standing.refusesEnough:
 		return bounds{calls, unbounded.backlogMillis}

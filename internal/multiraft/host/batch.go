@@ -220,6 +220,7 @@ func (b *batch) sendWrites() {
 	if len(b.unvouched) > 0 {
 		// So far these writes are all that is unconfirmed. Their stand-ins outlive the batch.
 		standIns := slices.Clone(b.unvouched)
+		b.host.chargedUnconfirmed.Add(int64(len(standIns)))
 		for i, write := range b.unconfirmed {
 			write.Call.Caller = &standIns[i]
 		}

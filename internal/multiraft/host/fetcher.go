@@ -35,6 +35,7 @@ func (g *group) readCold(call *command.Call, r *readState) readindex.Read {
 	c.group, c.state, c.call, c.standIn.Caller = g, r, call, c
 	c.standIn.Credential = call.Credential
 	c.awaited.Store(2)
+	g.host.chargedUnconfirmed.Add(1)
 	g.host.pools.fetch.Submit(c)
 	return readindex.Read{Call: &c.standIn, State: r.ReadState}
 }
@@ -47,11 +48,17 @@ func (c *coldRead) Run() {
 		outcome, err := c.state.rows.Read(c.call, true)
 		c.found = !h.failed(err) && outcome == apply.Found && c.group.stillReads(c.state.ReadState)
 	}
-	c.Answer(nil)
+	c.arrive()
 }
 
 // Answer implements command.Caller, for the stand-in.
 func (c *coldRead) Answer(*command.Call) {
+	c.group.host.chargedUnconfirmed.Add(-1)
+	c.arrive()
+}
+
+// arrive finishes the call once both the look-up and the confirmation have ended.
+func (c *coldRead) arrive() {
 	if c.awaited.Add(-1) > 0 {
 		return
 	}

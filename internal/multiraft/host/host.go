@@ -182,6 +182,8 @@ type Host struct {
 	readIndex    *readindex.Service
 	nearVouchers nearVouchers
 	counts       counts
+	// chargedUnconfirmed counts the calls that both admission and readIndex count: cold reads, and writes with a token.
+	chargedUnconfirmed atomic.Int64
 
 	leaderships // whose exported methods are the Host's
 

@@ -19,7 +19,10 @@ func (h *Host) Submit(calls []*command.Call) {
 	}
 }
 
-func (h *Host) underWay() int64 { return h.admission.Charged() + h.readIndex.Waiting() }
+// underWay counts each call once, whether it waits in a range, for its voters' confirmation, or for both.
+func (h *Host) underWay() int64 {
+	return h.admission.Charged() + max(0, h.readIndex.Waiting()-h.chargedUnconfirmed.Load())
+}
 
 // awaitsNews reports whether calls to a group must wait, at a node that has been away.
 func (h *Host) awaitsNews(g *group) bool {

@@ -42,6 +42,7 @@ func (w *unvouchedWrite) AnswerRun(calls []*command.Call) (taken int) {
 			standIn.group.Refuse([]*command.Call{c}, c.Status)
 		}
 	}
+	w.group.host.chargedUnconfirmed.Add(-int64(taken))
 	w.group.host.enqueue(b.queued)
 	b.queued = cleared(b.queued)
 	return taken

@@ -48,6 +48,7 @@ type Detector struct {
 
 	// These belong to Look.
 	usual         time.Duration // see usualSync
+	syncStuck     time.Duration // see watchSync
 	flushProgress uint64
 	flushStuck    time.Duration
 	readRound     uint64
@@ -60,7 +61,7 @@ func New(cfg Config) *Detector { return &Detector{cfg: cfg} }
 // Look judges the disk afresh. It must be called once in each Period, by one goroutine at a time.
 func (d *Detector) Look() {
 	d.usual = d.usualSync()
-	stuck := d.cfg.Store.Log.Stuck() - d.usual
+	stuck := d.watchSync(d.cfg.Store.Log.Stuck()) - d.usual
 	flush, read := d.flushStalled(), d.readStalled()
 	d.stalled.Store(flush || read || d.syncStalled(stuck))
 }
@@ -73,6 +74,13 @@ func (d *Detector) SlowSync() time.Duration { return time.Duration(d.slowSync.Lo
 
 // SyncOverdue reports whether the log's present sync would count as a stall if the neighbours' disks were quick.
 func (d *Detector) SyncOverdue() bool { return d.cfg.Store.Log.Stuck() > stallLimit }
+
+// watchSync takes the age of the log's present sync, and returns as much of it as the process has been running for.
+// A sync that a pause of the process has interrupted has long ended, and its worker has only not heard so yet.
+func (d *Detector) watchSync(age time.Duration) time.Duration {
+	d.syncStuck = min(age, d.syncStuck+2*Period) // which allows for Looks that are late
+	return d.syncStuck
+}
 
 // flushStalled reports whether the state cannot be saved. A disk that is known to be out of space counts as full
 // instead of stalled.

@@ -134,6 +134,7 @@ type link struct {
 	history      *history // nil unless it is probed
 	opinion      probe    // its latest
 	opinionUntil time.Duration
+	pauses       pauses
 }
 
 // heartbeat is the one message that Trackers exchange. Its stamp is the sender's local time. Its echo is the stamp of
@@ -299,9 +300,11 @@ func (t *Tracker) tick() {
 	}
 }
 
-// gapLimit is the shorter one if each end of the link was probing the other when it was last heard from.
+// gapLimit is the shorter one if each end of the link was probing the other when it was last heard from. A
+// neighbour that is known to pause has the longer one, since its silence is far likelier to be another pause than its
+// death, and elections would only move its ranges to and fro.
 func (l *link) gapLimit() time.Duration {
-	if l.history != nil && l.heardAt < l.opinionUntil {
+	if l.history != nil && l.heardAt < l.opinionUntil && l.heardAt >= l.pauses.longUntil {
 		return probedGapLimit
 	}
 	return gapLimit

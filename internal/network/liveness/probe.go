@@ -82,6 +82,7 @@ type detector struct {
 	Tuning
 	isAbroad     func(keyspace.NodeID) bool // see Self
 	self         vitals
+	pauses       pauses // its own
 	probing      bool
 	wanting      bool
 	wantedUntil  time.Duration // some neighbour wants to be probed
@@ -98,6 +99,9 @@ func (d *detector) starved() bool { return d.self.count > partProbes && d.self.s
 // While the detector is probing, the next tick must come after probePeriod.
 func (d *detector) tick(now time.Duration, v Vitals, links []*link, isSlow bool) {
 	number, was := d.self.note(reading{at: now, Vitals: v}), d.probing
+	if was {
+		d.pauses.note(now, number, now)
+	}
 	busy := d.self.rate() >= d.ProbeRate
 	if busy {
 		d.trafficUntil = now + trafficLasts
@@ -145,6 +149,7 @@ func (d *detector) nextProbe(l *link) probe {
 func (d *detector) hear(now time.Duration, l *link, b *heartbeat) {
 	if b.probe.number != 0 {
 		l.opinion, l.opinionUntil = b.probe, now+heardLasts
+		l.pauses.note(now, b.probe.number, b.stamp)
 	}
 	if b.probe.wanting {
 		d.wantedUntil = now + heardLasts

@@ -156,3 +156,50 @@ func TestUnderTrafficASilentNodeIsMissedSoonerAndAPausedOneBlamesNobody(t *testi
 		t.Errorf("after its pause, it saw %d changes in its neighbours", blamed)
 	}
 }
+
+// pause stops a node for a while, and reports whether the first node gave it up meanwhile.
+func (c *trio) pause(id keyspace.NodeID, d time.Duration) (wasGivenUp bool) {
+	c.nodes[id].process.Pause()
+	c.Run(d)
+	wasGivenUp = !c.nodes[1].Get(id).Live
+	c.nodes[id].process.Resume()
+	c.Run(time.Second)
+	return wasGivenUp
+}
+
+func TestANodeThatIsKnownToPauseIsWaitedForLongerForAMinute(t *testing.T) {
+	c := newTrio()
+	c.pause(3, 200*time.Millisecond)
+	if c.pause(3, 450*time.Millisecond) {
+		t.Error("it was given up in its second pause")
+	}
+	if !c.pause(3, gapLimit+probePeriod) || !c.pause(2, 450*time.Millisecond) {
+		t.Error("a long silence, or another node's first, was borne")
+	}
+	if c.Run(pausesRemembered); !c.pause(3, 450*time.Millisecond) {
+		t.Error("it is still waited for after a minute without a pause")
+	}
+}
+
+func TestANodeThatPausesIsSlowOnlyIfItsNeighboursDoNot(t *testing.T) {
+	for _, doOthersPause := range []bool{false, true} {
+		c, isFound := newTrio(), false
+		stutter := func(n *loaded) {
+			for range 12 {
+				n.process.Pause()
+				c.Run(150 * time.Millisecond)
+				n.process.Resume()
+				c.Run(200 * time.Millisecond)
+				isFound = n.Slow() != ""
+			}
+			c.Run(5 * time.Second)
+		}
+		if doOthersPause {
+			stutter(c.nodes[2])
+			stutter(c.nodes[3])
+		}
+		if stutter(c.nodes[1]); isFound == doOthersPause {
+			t.Errorf("that the others have paused is %v, and that it is found slow is %v", doOthersPause, isFound)
+		}
+	}
+}

@@ -86,7 +86,11 @@ func (v *vitals) readTime() time.Duration {
 
 // starved reports whether the probes have taken so many times as long to send as they should, and not because the node's cores were busy.
 func (v *vitals) starved(times float64) bool {
-	return float64(v.change().at) > float64(v.count-1)*float64(probePeriod)*times && v.cpuShare() < starvedShare
+	return v.hasLateTimers(times) && v.cpuShare() < starvedShare
+}
+
+func (v *vitals) hasLateTimers(times float64) bool {
+	return float64(v.change().at) > float64(v.count-1)*float64(probePeriod)*times
 }
 
 // history is how one neighbour has answered the probes of the window.

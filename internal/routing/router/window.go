@@ -13,6 +13,8 @@ const (
 	excess = 1.2
 	// reserveOdds is how much likelier a throttle is to pass a reserve than a read, since it may be a sale.
 	reserveOdds = 1.5
+	// A throttle begins once the node has been refusing for queueGrace. Refusals that end sooner come from a burst or a
+	// pause, and what the node has served just then is no measure of what it can.
 	// A throttle lapses once the node has refused nothing for throttleLasts. Lifting it sooner would flood a node that
 	// was keeping up only because of it. A node that serves nothing, as when it has stalled or has transferred its
 	// leaderships, gives no rate to go by. Its throttle lapses after idleThrottleLasts.
@@ -24,8 +26,8 @@ const (
 
 	// queueTarget is how long calls may wait on their way to a node and back, when there are more than can be served.
 	queueTarget = 50 * time.Millisecond
-	// queueGrace is how long they must have waited longer than that before any is refused.
-	// A burst, or the crowd that a pause leaves behind, should be served.
+	// queueGrace is how long they must have waited longer than that, with the waits no shorter at the end, before any is
+	// refused. A burst, or the crowd that a pause leaves behind, should be served.
 	queueGrace = 100 * time.Millisecond
 	// leastOpen copies may be out to a node whose answers still find their callers waiting. But a node's queue is the
 	// sum over all its clients, and with so many from each it can outlast every deadline. Then only narrowOpen may.
@@ -56,12 +58,15 @@ const (
 type window struct {
 	served, refused float64 // lately; the latter by the node or by us
 	agedAt          time.Duration
-	until           time.Duration // when the throttle lapses
+	// The node's present run of refusals began at refusingSince, and lapses at until.
+	refusingSince, until time.Duration
+	isThrottled          bool // the run has lasted
 
 	open, maxOpen int           // copies that are out, whether or not their calls still wait for them
 	base          time.Duration // what one takes when it meets no queue to speak of
 	unqueued      time.Duration // the same, going only by answers to copies that had fewer than narrowOpen ahead
-	promptAt      time.Duration // of the last answer that was not late
+	answeredAt    time.Duration
+	lateness      lateness
 	limitedUntil  time.Duration // maxOpen is in force
 	limited       bool          // it has refused a call since the last answer
 	narrowUntil   time.Duration // maxOpen may be less than leastOpen
@@ -72,10 +77,34 @@ type window struct {
 	largeWaiting []Ticket // oldest first; some may have gone elsewhere, or ended
 }
 
+// lateness follows a run of late answers, in periods of queueGrace.
+type lateness struct {
+	periodEnds             time.Duration // zero if the last answer was prompt
+	slowest, slowestBefore time.Duration // in this period, and in the one before; the first has none to be compared with
+}
+
+// follow takes an answer, and reports whether it ends a period in which the queue has not shrunk.
+func (l *lateness) follow(now, took time.Duration, isLate bool) (isStanding bool) {
+	switch {
+	case !isLate:
+		*l = lateness{}
+	case l.periodEnds == 0:
+		*l = lateness{periodEnds: now + queueGrace, slowestBefore: math.MaxInt64}
+	case now >= l.periodEnds:
+		isStanding = l.slowest >= l.slowestBefore
+		*l = lateness{periodEnds: now + queueGrace, slowestBefore: l.slowest}
+	}
+	l.slowest = max(l.slowest, took)
+	return isStanding
+}
+
 func (win *window) noteServed() { win.served, win.spent = win.served+1, max(win.spent-1, 0) }
 
 func (win *window) noteOverloaded(now time.Duration) {
-	win.refused, win.until = win.refused+1, now+throttleLasts
+	if now >= win.until {
+		win.refusingSince = now
+	}
+	win.refused, win.until, win.isThrottled = win.refused+1, now+throttleLasts, now >= win.refusingSince+queueGrace
 	if win.served < 1 {
 		win.until = now + idleThrottleLasts
 	}
@@ -103,11 +132,14 @@ func (win *window) noteAnswer(now, sent time.Duration, ahead int) {
 		win.base = took
 	}
 	allowed := win.base + queueTarget
-	if took <= allowed {
-		win.promptAt = now
+	if hasPaused := now > win.answeredAt+queueGrace; hasPaused {
+		// The node or this process has stood still. No queue could shrink meanwhile, so it is judged afresh.
+		win.lateness, win.limitedUntil, win.limited = lateness{}, 0, false
 	}
+	win.answeredAt = now
+	isStanding := win.lateness.follow(now, took, took > allowed)
 	win.maxOpen = max(least, int(time.Duration(ahead)*allowed/took))
-	if win.limited || now >= win.promptAt+queueGrace {
+	if win.limited || isStanding {
 		win.limitedUntil, win.limited = now+limitLasts, false
 	}
 }
@@ -126,7 +158,10 @@ func (win *window) allows(rt sched.Runtime, now time.Duration, rank command.Rank
 	}
 	win.age(now)
 	if now >= win.until {
-		win.refused = 0
+		win.refused, win.isThrottled = 0, false
+	}
+	if !win.isThrottled {
+		return true
 	}
 	asked, wanted := win.served+win.refused, excess*win.served+toleratedRefusals
 	if rank == command.Reserving {

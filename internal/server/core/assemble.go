@@ -88,7 +88,7 @@ func assemble(c *Core) (*Member, error) {
 	m.Keeper.Met = func(lender keyspace.NodeID) keyspace.Incarnation { return m.Liveness.Seen(lender).Incarnation }
 	m.Readiness = readiness.Start(readiness.Config{
 		Node: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Replicas: m.Host.Replicas,
-		Wanted: func() int { return m.Directory.Fleet().Replicas },
+		Wanted: func() int { return m.Directory.Fleet().Replicas }, Warm: m.Host.PrepareToLead,
 	})
 
 	m.Directory.OnChange(m.learn)

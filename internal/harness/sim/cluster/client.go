@@ -128,7 +128,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		if call.Deadline != 0 {
 			sent.Deadline = l.process.Now() + call.Deadline - s.process.Now()
 		}
-		l.process.Post(delay, func() { l.member.Links.Submit([]*command.Call{sent}) })
+		l.process.Post(delay, func() { l.receive(sent) })
 		if c.Chance(c.Net.Loss) {
 			s.lose(l, x) // the connection breaks, though the request is on its way
 		}

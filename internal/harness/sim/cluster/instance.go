@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"math"
@@ -20,7 +19,6 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
-	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/server/core"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
@@ -49,18 +47,19 @@ var ErrSync = errors.New("injected sync failure")
 // A killed process runs on to the end of its tasks, so each way out of it
 // (the disk, the marks, the network, the observer) is closed when it dies.
 type instance struct {
-	machine    *Machine
-	cluster    *Cluster
-	process    *world.Process
-	main       sched.Pool // opens and joins
-	api        sched.Pool // answers seeds' callers while there is no member
-	fs         *disk.FS
-	node       *core.Core
-	member     *core.Member
-	replace    *directory.Welcome // see core.Config
-	welcomed   bool               // a seed has heard it
-	cpu, cpuAt time.Duration      // used, and when that was last asked
-	onExit     []func()           // called when the process dies
+	machine  *Machine
+	cluster  *Cluster
+	process  *world.Process
+	main     sched.Pool // opens and joins
+	api      sched.Pool // answers seeds' callers while there is no member
+	fs       *disk.FS
+	node     *core.Core
+	member   *core.Member
+	replace  *directory.Welcome // see core.Config
+	welcomed bool               // a seed has heard it
+	meter    processorMeter
+	input    input
+	onExit   []func() // called when the process dies
 	// fetched holds the ranges that have asked for entries from the disk since they last applied any.
 	fetched map[keyspace.RangeID]bool
 }
@@ -70,6 +69,7 @@ func spawn(m *Machine, main func(*instance)) *instance {
 	c := m.cluster
 	l := &instance{machine: m, cluster: c, process: c.Spawn(c.Config.Drift * world.Pick(c.World, -1, 1, 2*c.Float64()-1))}
 	l.process.Latency, l.process.Lag, l.fetched = c.Config.Latency, l.lag, map[keyspace.RangeID]bool{}
+	l.chargeCommands()
 	l.main, l.api = l.process.Pool(mainPool, 1), l.process.Pool("api", 1)
 	l.main.Submit(sched.Func(func() {
 		l.fs = m.Disk.Mount(l.useDisk)
@@ -300,17 +300,6 @@ func (l *instance) slowReplay(e observe.Event, id keyspace.RangeID) {
 			l.cluster.Sleep(l.machine.SlowReplay)
 		}
 	}
-}
-
-func (l *instance) cpuTime() time.Duration {
-	now := l.process.Now()
-	l.cpu += time.Duration(float64(now-l.cpuAt) * l.machine.Busy * float64(l.processors().Cores))
-	l.cpuAt = now
-	return l.cpu
-}
-
-func (l *instance) processors() liveness.Processors {
-	return liveness.Processors{Cores: cmp.Or(l.machine.Cores, l.cluster.Config.Host.Cores), Occupied: l.machine.Occupied}
 }
 
 // lag is the process's Lag.

@@ -57,19 +57,20 @@ type Machine struct {
 	// DirectoryEvents counts those of them that concerned the directory range.
 	DirectoryEvents map[observe.Event]int
 
-	cluster  *Cluster
-	region   string
-	zone     string
-	marks    marks
-	box      string
-	left     map[string]box
-	cloned   bool       // it is not one of Machines, but a second copy of one
-	Moved    bool       // its folder has changed its address, so the operator gives --moved
-	seeds    []*Machine // of a copy that has an address of its own; see Stage
-	instance *instance  // nil while there is no process
-	traps    []*Trap
-	lineage  keyspace.Lineage // of the folder, when it was last opened or joined
-	orders   []recovery.Order // that larch recover has sent it
+	cluster     *Cluster
+	commandTime time.Duration // see SetCommandTime
+	region      string
+	zone        string
+	marks       marks
+	box         string
+	left        map[string]box
+	cloned      bool       // it is not one of Machines, but a second copy of one
+	Moved       bool       // its folder has changed its address, so the operator gives --moved
+	seeds       []*Machine // of a copy that has an address of its own; see Stage
+	instance    *instance  // nil while there is no process
+	traps       []*Trap
+	lineage     keyspace.Lineage // of the folder, when it was last opened or joined
+	orders      []recovery.Order // that larch recover has sent it
 
 	poweredOff bool // so a call to it is not even refused
 

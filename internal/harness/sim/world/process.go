@@ -16,6 +16,9 @@ type Process struct {
 	// Preempted, if set, says for how long the process has been kept off its processor, just before it reads its clock.
 	// Only that clock shows the time, so this suits a world with one node.
 	Preempted func() time.Duration
+	// Cost, if set, says how much processor time the event has taken that the process has just handled. The process then
+	// has one processor, for which its tasks, timers and messages all wait in turn.
+	Cost func() time.Duration
 
 	world  *World
 	clock  clock
@@ -24,6 +27,10 @@ type Process struct {
 	dead   bool
 	paused bool
 	held   []event // fell due during a pause
+
+	isComputing bool
+	runnable    []event // wait for the processor
+	spent       time.Duration
 }
 
 // clock runs at its own rate from the last time that it stopped or started.
@@ -116,12 +123,39 @@ func (p *Process) Post(d time.Duration, f func()) {
 	}
 }
 
-func (p *Process) admit(e event) bool {
-	if p.paused && !p.dead {
+// handle runs an event that has fallen due, or has it wait.
+func (p *Process) handle(e event) {
+	switch {
+	case p.dead:
+	case p.paused:
 		p.held = append(p.held, e)
+	case p.Cost == nil && !p.isComputing:
+		e.run()
+	default:
+		if p.runnable = append(p.runnable, e); !p.isComputing {
+			p.compute()
+		}
 	}
-	return !p.paused && !p.dead
 }
+
+// compute runs the events that wait, until one takes time.
+func (p *Process) compute() {
+	for p.isComputing = false; len(p.runnable) > 0 && p.Running(); {
+		e := p.runnable[0]
+		p.runnable = p.runnable[1:]
+		if e.run(); p.Cost == nil {
+			continue
+		}
+		if cost := p.Cost(); cost > 0 {
+			p.isComputing, p.spent = true, p.spent+cost
+			p.world.After(cost, p.compute)
+			return
+		}
+	}
+}
+
+// Spent is the sum of the process's Costs.
+func (p *Process) Spent() time.Duration { return p.spent }
 
 // Pause stops the process as SIGSTOP does. To the process, its clock leaps.
 func (p *Process) Pause() { p.paused = true }
@@ -129,6 +163,7 @@ func (p *Process) Pause() { p.paused = true }
 // Resume ends a pause. What fell due meanwhile happens in no particular order.
 func (p *Process) Resume() {
 	p.paused = false
+	p.held, p.runnable = append(p.runnable, p.held...), nil
 	for _, e := range p.held {
 		p.Post(p.world.Between(0, time.Millisecond), e.run)
 	}

@@ -49,8 +49,10 @@ func (w *World) Run(d time.Duration) {
 		e := w.queue.pop()
 		w.now = e.at
 		w.mix(uint64(e.at))
-		if e.process == nil || e.process.admit(e) {
+		if e.process == nil {
 			e.run()
+		} else {
+			e.process.handle(e)
 		}
 	}
 	if w.failure == nil {
