@@ -63,11 +63,13 @@ func (s Status) String() string { return command.IDStatus(s).String() }
 // idBytes is how many random bytes a NewID encodes.
 const idBytes = 16
 
-// NewID returns an id, or a name for a hold, made of 128 random bits.
+// NewID returns an id, or a name for a hold, made of 127 random bits. It begins with a letter, so that no command
+// line takes it for a flag.
 func NewID() string {
 	var random [idBytes]byte
 	binary.LittleEndian.PutUint64(random[:], rand.Uint64())
 	binary.LittleEndian.PutUint64(random[8:], rand.Uint64())
+	random[0] >>= 1
 	return base64.RawURLEncoding.EncodeToString(random[:])
 }
 
@@ -115,9 +117,9 @@ func StockSet(key string, count int64, id string) Op {
 }
 
 // StockSetIf fills nothing.
-func StockSetIf(key string, count int64, id string, onHand int64) Op {
+func StockSetIf(key string, count int64, id string, expected int64) Op {
 	op := StockSet(key, count, id)
-	op.command.If, op.command.M = command.IfEqual, onHand
+	op.command.If, op.command.M = command.IfEqual, expected
 	return op
 }
 

@@ -14,7 +14,6 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -71,7 +70,7 @@ func newParser() *kong.Kong {
 	for _, v := range verbs {
 		options = append(options, kong.DynamicCommand(v.name, v.help, groupTitles[v.group], v.flags))
 	}
-	return kong.Must(&struct{}{}, options...)
+	return kong.Must(&commandLine{}, options...)
 }
 
 // verbatim takes an argument's bytes as they are. Kong's own way is through
@@ -153,8 +152,7 @@ func main() {
 		if _, logs := verbOf(chosen).(ownLog); logs {
 			time.AfterFunc(logFlushLimit, func() { os.Exit(1) })
 		}
-		// The client's errors name the program already.
-		fmt.Fprintln(os.Stderr, "larch:", strings.TrimPrefix(err.Error(), "larch: "))
+		fmt.Fprintln(os.Stderr, "larch:", withoutProgramName(err))
 		os.Exit(exitStatus(err))
 	}
 }

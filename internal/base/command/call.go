@@ -213,6 +213,8 @@ const (
 	Unsettled
 	// Unreachable means that the reply is a link's own, or that of a node which takes no calls at all from this caller just now.
 	Unreachable
+	// Mending means that the command must wait until the cluster has mended its carts; see Op.AwaitsMend.
+	Mending
 )
 
 var causeTexts = [...]string{
@@ -221,6 +223,7 @@ var causeTexts = [...]string{
 	Storage:     "the node's store is behind with compacting",
 	Unsettled:   "the range of one of the cart's lines is not answering",
 	Unreachable: "the node cannot be reached",
+	Mending:     "the cluster is still mending its carts after larch recover, so some keys may lack sales; see larch status",
 }
 
 // String explains c to a person.
@@ -255,20 +258,6 @@ func (p *Reply) ReasonOf(i int) string {
 		return Undecided.Advice()
 	}
 	return p.Reason
-}
-
-// RewordForFormat10 turns an answer that a Go client of that format cannot decode into the nearest refusal.
-// Such a client sends one command in a request.
-func (p *Reply) RewordForFormat10() {
-	if p.Status != Done || len(p.Results) == 0 {
-		return
-	}
-	switch code := p.Results[0].Code; code {
-	case Lost:
-		p.Status, p.Reason = Invalid, code.Advice()
-	case Undecided:
-		p.Status, p.Cause, p.Reason = Overloaded, Memory, code.Advice()
-	}
 }
 
 // Call is a request on its way to an answer. Whoever it is submitted to owns it

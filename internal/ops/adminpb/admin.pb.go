@@ -1182,10 +1182,11 @@ type DirectoryReply struct {
 	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`        // removed ones are left out
 	Ranges        []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	IdWindowNs    int64                  `protobuf:"varint,5,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
-	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"` // of the nodes that are left out
-	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                    // that answers
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // up to which its copy has followed the directory
-	HasGaps       bool                   `protobuf:"varint,10,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`              // with the ranges: some keys may lie in none, counting those that are left out
+	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"`    // of the nodes that are left out
+	RemovedIds    []uint32               `protobuf:"varint,70,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"` // likewise
+	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                       // that answers
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                 // up to which its copy has followed the directory
+	HasGaps       bool                   `protobuf:"varint,10,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`                 // with the ranges: some keys may lie in none, counting those that are left out
 	Next          *Place                 `protobuf:"bytes,11,opt,name=next,proto3" json:"next,omitempty"`
 	Rules         []byte                 `protobuf:"bytes,60,opt,name=rules,proto3" json:"rules,omitempty"`                                    // in package keyrules's encoding
 	RulesVersion  int64                  `protobuf:"varint,61,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"` // changes whenever the rules do; zero if there has never been one
@@ -1265,6 +1266,13 @@ func (x *DirectoryReply) GetRemovedAddrs() []string {
 	return nil
 }
 
+func (x *DirectoryReply) GetRemovedIds() []uint32 {
+	if x != nil {
+		return x.RemovedIds
+	}
+	return nil
+}
+
 func (x *DirectoryReply) GetNode() uint32 {
 	if x != nil {
 		return x.Node
@@ -1314,6 +1322,7 @@ type Node struct {
 	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	Region        string                 `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
+	Dispensable   bool                   `protobuf:"varint,6,opt,name=dispensable,proto3" json:"dispensable,omitempty"` // as in package directory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,6 +1390,13 @@ func (x *Node) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Node) GetDispensable() bool {
+	if x != nil {
+		return x.Dispensable
+	}
+	return false
 }
 
 type Range struct {
@@ -1553,7 +1569,7 @@ func (x *Member) GetLeaving() bool {
 
 type SummaryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *Place                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"` // in led and troubled; every page has the other fields whole
+	From          *Place                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"` // in led, troubled and rearranging_ranges; every page has the other fields whole
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1596,35 +1612,36 @@ func (x *SummaryRequest) GetFrom() *Place {
 }
 
 type Summary struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Resp           string                 `protobuf:"bytes,1,opt,name=resp,proto3" json:"resp,omitempty"`
-	Http           string                 `protobuf:"bytes,2,opt,name=http,proto3" json:"http,omitempty"`
-	Replicas       uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"` // of user ranges
-	Led            []uint64               `protobuf:"varint,4,rep,packed,name=led,proto3" json:"led,omitempty"`
-	Troubled       []*Range               `protobuf:"bytes,5,rep,name=troubled,proto3" json:"troubled,omitempty"` // as far as this node can tell
-	Stalled        bool                   `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Leaving        bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Full           bool                   `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
-	LogBytes       int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	StateBytes     int64                  `protobuf:"varint,10,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	DiskFreeBytes  int64                  `protobuf:"varint,11,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	CpuSeconds     float64                `protobuf:"fixed64,12,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`   // since the process started
-	MemoryBytes    int64                  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // resident
-	Problems       []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
-	InTouch        []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                // the nodes whose heartbeats it hears
-	Version        uint64                 `protobuf:"varint,16,opt,name=version,proto3" json:"version,omitempty"`                                      // as in DirectoryReply
-	DeadLink       bool                   `protobuf:"varint,20,opt,name=dead_link,json=deadLink,proto3" json:"dead_link,omitempty"`                    // some neighbour answers it only through another
-	Disputed       []uint32               `protobuf:"varint,21,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`                             // the nodes that it cannot talk to, since their histories differ
-	IdBytes        int64                  `protobuf:"varint,30,opt,name=id_bytes,json=idBytes,proto3" json:"id_bytes,omitempty"`                       // of state_bytes
-	IdsOutgrowDisk *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
-	Build          *Build                 `protobuf:"bytes,50,opt,name=build,proto3" json:"build,omitempty"`
-	Next           *Place                 `protobuf:"bytes,51,opt,name=next,proto3" json:"next,omitempty"`
-	HasRules       bool                   `protobuf:"varint,60,opt,name=has_rules,json=hasRules,proto3" json:"has_rules,omitempty"`
-	Rearranging    uint32                 `protobuf:"varint,61,opt,name=rearranging,proto3" json:"rearranging,omitempty"`                      // how many of the ranges that it leads are not known to have the bounds that the rules ask for
-	RuleObstacle   string                 `protobuf:"bytes,62,opt,name=rule_obstacle,json=ruleObstacle,proto3" json:"rule_obstacle,omitempty"` // why one of those could not be split or merged at the last attempt
-	History        *History               `protobuf:"bytes,63,opt,name=history,proto3" json:"history,omitempty"`                               // absent before format 11
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Resp              string                 `protobuf:"bytes,1,opt,name=resp,proto3" json:"resp,omitempty"`
+	Http              string                 `protobuf:"bytes,2,opt,name=http,proto3" json:"http,omitempty"`
+	Replicas          uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"` // of user ranges
+	Led               []uint64               `protobuf:"varint,4,rep,packed,name=led,proto3" json:"led,omitempty"`
+	Troubled          []*Range               `protobuf:"bytes,5,rep,name=troubled,proto3" json:"troubled,omitempty"` // as far as this node can tell
+	Stalled           bool                   `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Leaving           bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Full              bool                   `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
+	LogBytes          int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	StateBytes        int64                  `protobuf:"varint,10,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	DiskFreeBytes     int64                  `protobuf:"varint,11,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	CpuSeconds        float64                `protobuf:"fixed64,12,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`   // since the process started
+	MemoryBytes       int64                  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // resident
+	Problems          []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
+	InTouch           []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                // the nodes whose heartbeats it hears
+	Version           uint64                 `protobuf:"varint,16,opt,name=version,proto3" json:"version,omitempty"`                                      // as in DirectoryReply
+	DeadLink          bool                   `protobuf:"varint,20,opt,name=dead_link,json=deadLink,proto3" json:"dead_link,omitempty"`                    // some neighbour answers it only through another
+	Disputed          []uint32               `protobuf:"varint,21,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`                             // the nodes that it cannot talk to, since their histories differ
+	IdBytes           int64                  `protobuf:"varint,30,opt,name=id_bytes,json=idBytes,proto3" json:"id_bytes,omitempty"`                       // of state_bytes
+	IdsOutgrowDisk    *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
+	Build             *Build                 `protobuf:"bytes,50,opt,name=build,proto3" json:"build,omitempty"`
+	Next              *Place                 `protobuf:"bytes,51,opt,name=next,proto3" json:"next,omitempty"`
+	HasRules          bool                   `protobuf:"varint,60,opt,name=has_rules,json=hasRules,proto3" json:"has_rules,omitempty"`
+	Rearranging       uint32                 `protobuf:"varint,61,opt,name=rearranging,proto3" json:"rearranging,omitempty"`                                     // how many of the ranges that it leads are not known to have the bounds that the rules ask for
+	RuleObstacle      string                 `protobuf:"bytes,62,opt,name=rule_obstacle,json=ruleObstacle,proto3" json:"rule_obstacle,omitempty"`                // why one of those could not be split or merged at the last attempt
+	History           *History               `protobuf:"bytes,63,opt,name=history,proto3" json:"history,omitempty"`                                              // absent before format 11
+	RearrangingRanges []*Range               `protobuf:"bytes,70,rep,name=rearranging_ranges,json=rearrangingRanges,proto3" json:"rearranging_ranges,omitempty"` // those that rearranging counts; a node of format 11 lists none
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -1835,6 +1852,13 @@ func (x *Summary) GetRuleObstacle() string {
 func (x *Summary) GetHistory() *History {
 	if x != nil {
 		return x.History
+	}
+	return nil
+}
+
+func (x *Summary) GetRearrangingRanges() []*Range {
+	if x != nil {
+		return x.RearrangingRanges
 	}
 	return nil
 }
@@ -2301,6 +2325,7 @@ type Replica struct {
 	Holds         int64                  `protobuf:"varint,17,opt,name=holds,proto3" json:"holds,omitempty"`
 	StaysFrozen   bool                   `protobuf:"varint,30,opt,name=stays_frozen,json=staysFrozen,proto3" json:"stays_frozen,omitempty"` // on a leader: for longer than a merge takes
 	Damaged       bool                   `protobuf:"varint,31,opt,name=damaged,proto3" json:"damaged,omitempty"`                            // part of its state cannot be read, so it has stopped
+	FallsShort    string                 `protobuf:"bytes,40,opt,name=falls_short,json=fallsShort,proto3" json:"falls_short,omitempty"`     // on a leader: why its voters would not survive what the range must
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2466,6 +2491,13 @@ func (x *Replica) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *Replica) GetFallsShort() string {
+	if x != nil {
+		return x.FallsShort
+	}
+	return ""
 }
 
 // TrafficReport is empty if the node has not been asked lately. Its rates are for one second.
@@ -2975,6 +3007,58 @@ func (x *FinishRecoveryRequest) GetLineage() uint64 {
 	return 0
 }
 
+type MendReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Unfinished    bool                   `protobuf:"varint,1,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Found         []byte                 `protobuf:"bytes,2,opt,name=found,proto3" json:"found,omitempty"` // in package cartaudit's encoding of a Report
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MendReport) Reset() {
+	*x = MendReport{}
+	mi := &file_admin_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MendReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MendReport) ProtoMessage() {}
+
+func (x *MendReport) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MendReport.ProtoReflect.Descriptor instead.
+func (*MendReport) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *MendReport) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
+func (x *MendReport) GetFound() []byte {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
 type CartMendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Differences   []*CartDifference      `protobuf:"bytes,1,rep,name=differences,proto3" json:"differences,omitempty"`
@@ -2984,7 +3068,7 @@ type CartMendRequest struct {
 
 func (x *CartMendRequest) Reset() {
 	*x = CartMendRequest{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3080,7 @@ func (x *CartMendRequest) String() string {
 func (*CartMendRequest) ProtoMessage() {}
 
 func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3093,7 @@ func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartMendRequest.ProtoReflect.Descriptor instead.
 func (*CartMendRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CartMendRequest) GetDifferences() []*CartDifference {
@@ -3035,7 +3119,7 @@ type CartDifference struct {
 
 func (x *CartDifference) Reset() {
 	*x = CartDifference{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3131,7 @@ func (x *CartDifference) String() string {
 func (*CartDifference) ProtoMessage() {}
 
 func (x *CartDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3144,7 @@ func (x *CartDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
 func (*CartDifference) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CartDifference) GetCart() []byte {
@@ -3121,7 +3205,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3217,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3230,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -3165,7 +3249,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3261,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3274,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -3214,7 +3298,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3310,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3323,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Verdict) GetError() string {
@@ -3296,7 +3380,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3392,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3405,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Part) GetWhole() uint64 {
@@ -3355,7 +3439,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3451,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3464,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReportRequest) GetInParts() bool {
@@ -3409,7 +3493,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3505,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3518,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecoveryReport) GetReport() []byte {
@@ -3476,7 +3560,7 @@ type RecoveryOrder struct {
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3572,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3585,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RecoveryOrder) GetOrder() []byte {
@@ -3528,15 +3612,16 @@ func (x *RecoveryOrder) GetProcess() uint64 {
 type NodeStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	State         uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"` // as in package directory
-	Turn          int64                  `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`   // among all changes of a state; a caller first tries 1
+	State         uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"`                                // as in package directory
+	Turn          int64                  `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`                                  // among all changes of a state; a caller first tries 1
+	SurviveLess   bool                   `protobuf:"varint,4,opt,name=survive_less,json=surviveLess,proto3" json:"survive_less,omitempty"` // the operator means it, even if ranges then survive less
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3633,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3646,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -3585,6 +3670,13 @@ func (x *NodeStateRequest) GetTurn() int64 {
 	return 0
 }
 
+func (x *NodeStateRequest) GetSurviveLess() bool {
+	if x != nil {
+		return x.SurviveLess
+	}
+	return false
+}
+
 type NodeStateReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NextTurn      int64                  `protobuf:"varint,1,opt,name=next_turn,json=nextTurn,proto3" json:"next_turn,omitempty"` // if not zero, another change has had that turn, and this is the one to try
@@ -3594,7 +3686,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3698,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3711,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -3638,7 +3730,7 @@ type SettingFilter struct {
 
 func (x *SettingFilter) Reset() {
 	*x = SettingFilter{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3742,7 @@ func (x *SettingFilter) String() string {
 func (*SettingFilter) ProtoMessage() {}
 
 func (x *SettingFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3755,7 @@ func (x *SettingFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
 func (*SettingFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SettingFilter) GetName() string {
@@ -3682,7 +3774,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3786,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3799,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -3731,7 +3823,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3835,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3848,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Setting) GetName() string {
@@ -3798,14 +3890,15 @@ type SettingChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // of the value that it replaces
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                            // of the value that it replaces
+	SurviveLess   bool                   `protobuf:"varint,4,opt,name=survive_less,json=surviveLess,proto3" json:"survive_less,omitempty"` // as in NodeStateRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +3910,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +3923,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SettingChange) GetName() string {
@@ -3854,21 +3947,29 @@ func (x *SettingChange) GetVersion() uint64 {
 	return 0
 }
 
+func (x *SettingChange) GetSurviveLess() bool {
+	if x != nil {
+		return x.SurviveLess
+	}
+	return false
+}
+
 type RuleChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Remove        bool                   `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"` // the rule's settings are then left out
 	Together      bool                   `protobuf:"varint,3,opt,name=together,proto3" json:"together,omitempty"`
 	Home          [][]byte               `protobuf:"bytes,4,rep,name=home,proto3" json:"home,omitempty"`
-	Survive       string                 `protobuf:"bytes,5,opt,name=survive,proto3" json:"survive,omitempty"`  // as larch rule set takes it
-	Version       int64                  `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"` // of the rules that it changes
+	Survive       string                 `protobuf:"bytes,5,opt,name=survive,proto3" json:"survive,omitempty"`                             // as larch rule set takes it
+	Version       int64                  `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`                            // of the rules that it changes
+	SurviveLess   bool                   `protobuf:"varint,7,opt,name=survive_less,json=surviveLess,proto3" json:"survive_less,omitempty"` // as in NodeStateRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +3981,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3994,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RuleChange) GetPrefix() []byte {
@@ -3938,6 +4039,13 @@ func (x *RuleChange) GetVersion() int64 {
 	return 0
 }
 
+func (x *RuleChange) GetSurviveLess() bool {
+	if x != nil {
+		return x.SurviveLess
+	}
+	return false
+}
+
 type RuleChangeReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Overtaken     bool                   `protobuf:"varint,1,opt,name=overtaken,proto3" json:"overtaken,omitempty"` // the rules have a later version, so nothing was changed
@@ -3947,7 +4055,7 @@ type RuleChangeReply struct {
 
 func (x *RuleChangeReply) Reset() {
 	*x = RuleChangeReply{}
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4067,7 @@ func (x *RuleChangeReply) String() string {
 func (*RuleChangeReply) ProtoMessage() {}
 
 func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4080,7 @@ func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChangeReply.ProtoReflect.Descriptor instead.
 func (*RuleChangeReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{55}
+	return file_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RuleChangeReply) GetOvertaken() bool {
@@ -3993,7 +4101,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4113,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4126,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{56}
+	return file_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -4053,7 +4161,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4173,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4186,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{57}
+	return file_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Token) GetName() string {
@@ -4115,7 +4223,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[58]
+	mi := &file_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4235,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[58]
+	mi := &file_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4248,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{58}
+	return file_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -4195,7 +4303,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[59]
+	mi := &file_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4207,7 +4315,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[59]
+	mi := &file_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4220,7 +4328,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{59}
+	return file_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -4377,7 +4485,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04from\x18\n" +
 	" \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\x12\x1d\n" +
 	"\n" +
-	"with_rules\x18< \x01(\bR\twithRules\"\x9d\x03\n" +
+	"with_rules\x18< \x01(\bR\twithRules\"\xbe\x03\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -4385,7 +4493,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ranges\x18\x04 \x03(\v2\x15.larch.admin.v1.RangeR\x06ranges\x12 \n" +
 	"\fid_window_ns\x18\x05 \x01(\x03R\n" +
 	"idWindowNs\x12#\n" +
-	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\x12\x12\n" +
+	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\x12\x1f\n" +
+	"\vremoved_ids\x18F \x03(\rR\n" +
+	"removedIds\x12\x12\n" +
 	"\x04node\x18\a \x01(\rR\x04node\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x19\n" +
 	"\bhas_gaps\x18\n" +
@@ -4393,13 +4503,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05rules\x18< \x01(\fR\x05rules\x12#\n" +
 	"\rrules_version\x18= \x01(\x03R\frulesVersionJ\x04\b\t\x10\n" +
-	"\"l\n" +
+	"\"\x8e\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x16\n" +
-	"\x06region\x18\x05 \x01(\tR\x06region\"\xbd\x01\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\x12 \n" +
+	"\vdispensable\x18\x06 \x01(\bR\vdispensable\"\xbd\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
@@ -4416,7 +4527,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ajoining\x18\x04 \x01(\bR\ajoining\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\";\n" +
 	"\x0eSummaryRequest\x12)\n" +
-	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xf7\x06\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xbd\a\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -4446,7 +4557,8 @@ const file_admin_proto_rawDesc = "" +
 	"\thas_rules\x18< \x01(\bR\bhasRules\x12 \n" +
 	"\vrearranging\x18= \x01(\rR\vrearranging\x12#\n" +
 	"\rrule_obstacle\x18> \x01(\tR\fruleObstacle\x121\n" +
-	"\ahistory\x18? \x01(\v2\x17.larch.admin.v1.HistoryR\ahistory\"n\n" +
+	"\ahistory\x18? \x01(\v2\x17.larch.admin.v1.HistoryR\ahistory\x12D\n" +
+	"\x12rearranging_ranges\x18F \x03(\v2\x15.larch.admin.v1.RangeR\x11rearrangingRanges\"n\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12\x1b\n" +
 	"\twindow_ns\x18\x02 \x01(\x03R\bwindowNs\x12\x17\n" +
@@ -4479,7 +4591,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"m\n" +
 	"\vReplicaList\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\x12)\n" +
-	"\x04next\x18\x02 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\"\xfa\x03\n" +
+	"\x04next\x18\x02 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\"\x9b\x04\n" +
 	"\aReplica\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -4502,7 +4614,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05holds\x18\x11 \x01(\x03R\x05holds\x12!\n" +
 	"\fstays_frozen\x18\x1e \x01(\bR\vstaysFrozen\x12\x18\n" +
-	"\adamaged\x18\x1f \x01(\bR\adamaged\"\xd1\x01\n" +
+	"\adamaged\x18\x1f \x01(\bR\adamaged\x12\x1f\n" +
+	"\vfalls_short\x18( \x01(\tR\n" +
+	"fallsShort\"\xd1\x01\n" +
 	"\rTrafficReport\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\x02R\arefused\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\x04R\x06ranges\x12\x14\n" +
@@ -4539,7 +4653,13 @@ const file_admin_proto_rawDesc = "" +
 	"\aunclear\x18\x05 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\aunclear\x126\n" +
 	"\x06losses\x18\x06 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\x06losses\"1\n" +
 	"\x15FinishRecoveryRequest\x12\x18\n" +
-	"\alineage\x18\x01 \x01(\x04R\alineage\"S\n" +
+	"\alineage\x18\x01 \x01(\x04R\alineage\"B\n" +
+	"\n" +
+	"MendReport\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x01 \x01(\bR\n" +
+	"unfinished\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\fR\x05found\"S\n" +
 	"\x0fCartMendRequest\x12@\n" +
 	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\xb7\x01\n" +
 	"\x0eCartDifference\x12\x12\n" +
@@ -4582,11 +4702,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x05order\x18\b \x01(\fR\x05order\x12(\n" +
 	"\x04part\x18\t \x01(\v2\x14.larch.admin.v1.PartR\x04part\x12\x18\n" +
 	"\aprocess\x18\n" +
-	" \x01(\x06R\aprocessJ\x04\b\x01\x10\b\"P\n" +
+	" \x01(\x06R\aprocessJ\x04\b\x01\x10\b\"s\n" +
 	"\x10NodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\x03R\x04turn\"-\n" +
+	"\x04turn\x18\x03 \x01(\x03R\x04turn\x12!\n" +
+	"\fsurvive_less\x18\x04 \x01(\bR\vsurviveLess\"-\n" +
 	"\x0eNodeStateReply\x12\x1b\n" +
 	"\tnext_turn\x18\x01 \x01(\x03R\bnextTurn\"#\n" +
 	"\rSettingFilter\x12\x12\n" +
@@ -4598,11 +4719,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\ameaning\x18\x04 \x01(\tR\ameaning\x12\x16\n" +
-	"\x06effect\x18\x05 \x01(\tR\x06effect\"S\n" +
+	"\x06effect\x18\x05 \x01(\tR\x06effect\"v\n" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa0\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
+	"\fsurvive_less\x18\x04 \x01(\bR\vsurviveLess\"\xc3\x01\n" +
 	"\n" +
 	"RuleChange\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
@@ -4610,7 +4732,8 @@ const file_admin_proto_rawDesc = "" +
 	"\btogether\x18\x03 \x01(\bR\btogether\x12\x12\n" +
 	"\x04home\x18\x04 \x03(\fR\x04home\x12\x18\n" +
 	"\asurvive\x18\x05 \x01(\tR\asurvive\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x03R\aversion\"/\n" +
+	"\aversion\x18\x06 \x01(\x03R\aversion\x12!\n" +
+	"\fsurvive_less\x18\a \x01(\bR\vsurviveLess\"/\n" +
 	"\x0fRuleChangeReply\x12\x1c\n" +
 	"\tovertaken\x18\x01 \x01(\bR\tovertaken\"\xca\x01\n" +
 	"\tTokenList\x12-\n" +
@@ -4648,7 +4771,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12StrayMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\xd9\x10\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x9a\x11\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -4663,7 +4786,9 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12C\n" +
 	"\tMendCarts\x12\x1f.larch.admin.v1.CartMendRequest\x1a\x15.larch.admin.v1.Empty\x12N\n" +
-	"\x0eFinishRecovery\x12%.larch.admin.v1.FinishRecoveryRequest\x1a\x15.larch.admin.v1.Empty\x12G\n" +
+	"\x0eFinishRecovery\x12%.larch.admin.v1.FinishRecoveryRequest\x1a\x15.larch.admin.v1.Empty\x12?\n" +
+	"\n" +
+	"ReportMend\x12\x15.larch.admin.v1.Empty\x1a\x1a.larch.admin.v1.MendReport\x12G\n" +
 	"\x06Report\x12\x1d.larch.admin.v1.ReportRequest\x1a\x1e.larch.admin.v1.RecoveryReport\x12>\n" +
 	"\x06Excuse\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12?\n" +
 	"\aRecover\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12J\n" +
@@ -4702,7 +4827,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),           // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),             // 1: larch.admin.v1.LoanReply
@@ -4743,31 +4868,32 @@ var file_admin_proto_goTypes = []any{
 	(*CartAuditRequest)(nil),      // 36: larch.admin.v1.CartAuditRequest
 	(*CartAuditReply)(nil),        // 37: larch.admin.v1.CartAuditReply
 	(*FinishRecoveryRequest)(nil), // 38: larch.admin.v1.FinishRecoveryRequest
-	(*CartMendRequest)(nil),       // 39: larch.admin.v1.CartMendRequest
-	(*CartDifference)(nil),        // 40: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),         // 41: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),           // 42: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),               // 43: larch.admin.v1.Verdict
-	(*Part)(nil),                  // 44: larch.admin.v1.Part
-	(*ReportRequest)(nil),         // 45: larch.admin.v1.ReportRequest
-	(*RecoveryReport)(nil),        // 46: larch.admin.v1.RecoveryReport
-	(*RecoveryOrder)(nil),         // 47: larch.admin.v1.RecoveryOrder
-	(*NodeStateRequest)(nil),      // 48: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),        // 49: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),         // 50: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),           // 51: larch.admin.v1.SettingList
-	(*Setting)(nil),               // 52: larch.admin.v1.Setting
-	(*SettingChange)(nil),         // 53: larch.admin.v1.SettingChange
-	(*RuleChange)(nil),            // 54: larch.admin.v1.RuleChange
-	(*RuleChangeReply)(nil),       // 55: larch.admin.v1.RuleChangeReply
-	(*TokenList)(nil),             // 56: larch.admin.v1.TokenList
-	(*Token)(nil),                 // 57: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),       // 58: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),         // 59: larch.admin.v1.PutTokenReply
-	nil,                           // 60: larch.admin.v1.Verdict.SumsEntry
-	nil,                           // 61: larch.admin.v1.TokenList.HeardEntry
-	nil,                           // 62: larch.admin.v1.PutTokenReply.RemovedAtEntry
-	nil,                           // 63: larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	(*MendReport)(nil),            // 39: larch.admin.v1.MendReport
+	(*CartMendRequest)(nil),       // 40: larch.admin.v1.CartMendRequest
+	(*CartDifference)(nil),        // 41: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),         // 42: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),           // 43: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),               // 44: larch.admin.v1.Verdict
+	(*Part)(nil),                  // 45: larch.admin.v1.Part
+	(*ReportRequest)(nil),         // 46: larch.admin.v1.ReportRequest
+	(*RecoveryReport)(nil),        // 47: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),         // 48: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil),      // 49: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),        // 50: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),         // 51: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),           // 52: larch.admin.v1.SettingList
+	(*Setting)(nil),               // 53: larch.admin.v1.Setting
+	(*SettingChange)(nil),         // 54: larch.admin.v1.SettingChange
+	(*RuleChange)(nil),            // 55: larch.admin.v1.RuleChange
+	(*RuleChangeReply)(nil),       // 56: larch.admin.v1.RuleChangeReply
+	(*TokenList)(nil),             // 57: larch.admin.v1.TokenList
+	(*Token)(nil),                 // 58: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),       // 59: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),         // 60: larch.admin.v1.PutTokenReply
+	nil,                           // 61: larch.admin.v1.Verdict.SumsEntry
+	nil,                           // 62: larch.admin.v1.TokenList.HeardEntry
+	nil,                           // 63: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	nil,                           // 64: larch.admin.v1.PutTokenReply.StrayMachinesEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -4783,98 +4909,101 @@ var file_admin_proto_depIdxs = []int32{
 	24, // 10: larch.admin.v1.Summary.build:type_name -> larch.admin.v1.Build
 	15, // 11: larch.admin.v1.Summary.next:type_name -> larch.admin.v1.Place
 	23, // 12: larch.admin.v1.Summary.history:type_name -> larch.admin.v1.History
-	15, // 13: larch.admin.v1.ReplicaFilter.from:type_name -> larch.admin.v1.Place
-	30, // 14: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	15, // 15: larch.admin.v1.ReplicaList.next:type_name -> larch.admin.v1.Place
-	19, // 16: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	32, // 17: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	33, // 18: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	40, // 19: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
-	36, // 20: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	40, // 21: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
-	40, // 22: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
-	40, // 23: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
-	43, // 24: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	19, // 25: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	60, // 26: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	44, // 27: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
-	44, // 28: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
-	44, // 29: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
-	52, // 30: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	57, // 31: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	61, // 32: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	18, // 33: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	62, // 34: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	63, // 35: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
-	2,  // 36: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	12, // 37: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	13, // 38: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	16, // 39: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	21, // 40: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
-	28, // 41: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 42: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	34, // 43: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	34, // 44: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	41, // 45: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	36, // 46: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	39, // 47: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	38, // 48: larch.admin.v1.Admin.FinishRecovery:input_type -> larch.admin.v1.FinishRecoveryRequest
-	45, // 49: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
-	47, // 50: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	47, // 51: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 52: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 53: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 54: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 55: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 56: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 57: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	48, // 58: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	50, // 59: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	53, // 60: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	54, // 61: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
-	2,  // 62: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
-	25, // 63: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 64: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	58, // 65: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 66: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 67: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 68: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 69: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 70: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	17, // 71: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	22, // 72: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	29, // 73: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	31, // 74: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	35, // 75: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	35, // 76: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	42, // 77: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	37, // 78: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 79: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	2,  // 80: larch.admin.v1.Admin.FinishRecovery:output_type -> larch.admin.v1.Empty
-	46, // 81: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 82: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 83: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 84: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 85: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 86: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 87: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 88: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 89: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	49, // 90: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	51, // 91: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	52, // 92: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	55, // 93: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
-	2,  // 94: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
-	2,  // 95: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	56, // 96: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	59, // 97: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 98: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 99: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	68, // [68:100] is the sub-list for method output_type
-	36, // [36:68] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	19, // 13: larch.admin.v1.Summary.rearranging_ranges:type_name -> larch.admin.v1.Range
+	15, // 14: larch.admin.v1.ReplicaFilter.from:type_name -> larch.admin.v1.Place
+	30, // 15: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	15, // 16: larch.admin.v1.ReplicaList.next:type_name -> larch.admin.v1.Place
+	19, // 17: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	32, // 18: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	33, // 19: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	41, // 20: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	36, // 21: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	41, // 22: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
+	41, // 23: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
+	41, // 24: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	44, // 25: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	19, // 26: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	61, // 27: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	45, // 28: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
+	45, // 29: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
+	45, // 30: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
+	53, // 31: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	58, // 32: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	62, // 33: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	18, // 34: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	63, // 35: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	64, // 36: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	2,  // 37: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	12, // 38: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 39: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	16, // 40: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	21, // 41: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
+	28, // 42: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 43: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	34, // 44: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	34, // 45: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	42, // 46: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	36, // 47: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	40, // 48: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	38, // 49: larch.admin.v1.Admin.FinishRecovery:input_type -> larch.admin.v1.FinishRecoveryRequest
+	2,  // 50: larch.admin.v1.Admin.ReportMend:input_type -> larch.admin.v1.Empty
+	46, // 51: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
+	48, // 52: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	48, // 53: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 54: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 55: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 56: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 57: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 58: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 59: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	49, // 60: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	51, // 61: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	54, // 62: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	55, // 63: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
+	2,  // 64: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
+	25, // 65: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 66: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	59, // 67: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 68: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 69: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 70: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 71: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 72: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 73: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	22, // 74: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	29, // 75: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	31, // 76: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	35, // 77: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	35, // 78: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	43, // 79: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	37, // 80: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 81: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	2,  // 82: larch.admin.v1.Admin.FinishRecovery:output_type -> larch.admin.v1.Empty
+	39, // 83: larch.admin.v1.Admin.ReportMend:output_type -> larch.admin.v1.MendReport
+	47, // 84: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 85: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 86: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 87: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 88: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 89: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 90: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 91: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 92: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	50, // 93: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	52, // 94: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	53, // 95: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	56, // 96: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
+	2,  // 97: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
+	2,  // 98: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	57, // 99: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	60, // 100: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 101: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 102: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	70, // [70:103] is the sub-list for method output_type
+	37, // [37:70] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -4888,7 +5017,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   64,
+			NumMessages:   65,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -55,9 +55,11 @@ func assemble(c *Core) (*Member, error) {
 		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Router: local{m}.route,
 		Removed: m.Removed, Vouch: m.vouch,
 	})
-	m.Router = router.New(router.Config{Runtime: rt, Ticks: m.Ticks, Links: m.Links, Self: m.Node})
+	m.Router = router.New(router.Config{
+		Runtime: rt, Ticks: m.Ticks, Links: m.Links, Self: m.Node, Removed: func() bool { return m.Removed(m.Node) },
+	})
 	m.Ticker = ticker.New(ticker.Config{
-		Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.leadsDirectory,
+		Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.keepsTicks,
 		Format: func() formats.Version { return m.Directory.Formats().Active },
 	})
 	m.Ticker.Learn(m.Directory.Record(ticker.RecordName))
@@ -91,7 +93,9 @@ func assemble(c *Core) (*Member, error) {
 		Wanted: func() int { return m.Directory.Fleet().Replicas }, Warm: m.Host.PrepareToLead,
 	})
 
+	m.mender = m.newMender(cfg.Logger)
 	m.Directory.OnChange(m.learn)
+	m.learnOfMend()
 	m.learnNodes()
 	for _, d := range m.Directory.Ranges() {
 		m.learnRange(d)

@@ -88,7 +88,7 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	}
 	onlyAsks := result.Code == command.NoHold && q.IsInquiry() && m.meta.Format == formats.V10
 	newlyRefused := result.Code != command.OK && q.Refusal == command.OK
-	if newlyRefused && !onlyAsks && r.ForgetsRefusal(q) {
+	if newlyRefused && !onlyAsks && r.ForgetsRefusal(q, m.meta.Format) {
 		m.putRefusal(call.Key, r, q, result.Code)
 	}
 	if q.Op == command.CartAbandon && q.Refusal == command.OK && !r.State.Ended() { // its reserve may be on its way
@@ -142,11 +142,15 @@ func (m *Machine) redateReceipts(cart string, forGood bool) error {
 		}
 		return true
 	})
-	// One change of the history must fit in a page of a backup.
-	const receiptsPerChange = 1024
+	// Together with one more receipt, or with the cart's record, a change stays within statedb.MaxChangeBytes.
+	const receiptsPerChange, bytesPerChange = 1024, 256 << 10
+	var receipts, size int // in the change that is being made
 	for i, name := range names {
-		if m.dateReceipt(name, payloads[i], forGood); (i+1)%receiptsPerChange == 0 {
+		m.dateReceipt(name, payloads[i], forGood)
+		receipts, size = receipts+1, size+len(name)+len(payloads[i])
+		if receipts == receiptsPerChange || size >= bytesPerChange && m.meta.Format >= formats.V12 {
 			m.recordPart(cart)
+			receipts, size = 0, 0
 		}
 	}
 	return err

@@ -14,10 +14,10 @@ func moved(int) uint64 { return 0 }
 
 func unsent(int) int { return 0 }
 
-func received(int) uint64 { return 0 }
+func input(int) Input { return Input{} }
 
-// SinceLastData is not known here.
-func SinceLastData(uintptr) time.Duration { return 0 }
+// AgeAtAccept is not known here.
+func AgeAtAccept(net.Conn) (age time.Duration, known bool) { return 0, false }
 
 // LimitUnsent does nothing.
 func LimitUnsent(net.Conn, int) {}
