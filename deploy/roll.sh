@@ -5,22 +5,25 @@
 #   LARCH_CERTS=ann LARCH_ADDR=... deploy/roll.sh --install ./larch a.example.com b.example.com c.example.com
 #
 # Name each machine by the host in its node's address. If ssh knows it by another name, write NODE=HOST, as in n4=d.example.com.
-# A dead machine is skipped. The roll ends with an error as soon as a step has taken longer than PATIENCE seconds.
-# Between two machines it waits WARM_UP seconds, since a node is ready before its caches are warm.
+# A machine whose node is down is skipped. The roll ends with an error as soon as a step has taken longer than PATIENCE seconds.
 set -eu
-: "${PATIENCE:=1800}" "${WARM_UP:=60}" "${HTTP_PORT:=7402}" "${INSTALL_PATH:=/usr/local/bin/larch}"
+: "${PATIENCE:=1800}" "${HTTP_PORT:=7402}" "${INSTALL_PATH:=/usr/local/bin/larch}"
 
 fail() { echo "roll.sh: $*" >&2; exit 1; }
 remote() { ssh -o ConnectTimeout=5 "root@$host" "$@"; }
 boot_id() { remote cat /proc/sys/kernel/random/boot_id; }
 has_rebooted() { now=$(boot_id 2>/dev/null) && [ "$now" != "$before" ]; }
 
-# A node is reached by the host in its address, which its certificate names. Only ssh need know the other name.
-advertised_host() {
-	nodes=$(larch status)
-	addr=$(echo "$nodes" | awk -v node="n${node#n}" '$1 == node { print $2; exit }')
-	echo "${addr:-$node}" | sed 's/:[0-9]*$//'
+# rows_of NAME prints the lines of $nodes, which larch status has written, on the nodes with that id, address or host.
+rows_of() {
+	echo "$nodes" | awk -v name="$1" '$1 ~ /^n[0-9]+$/ {
+		name = tolower(name); addr = host = tolower($2); sub(/:[0-9]+$/, "", host); gsub(/[][]/, "", host)
+		if ($1 == name || $1 == "n" name || addr == name || host == name) print
+	}'
 }
+
+# A node is reached by the host in its address, which its certificate names. Only ssh need know the other name.
+advertised_host() { rows_of "$node" | awk '{ sub(/:[0-9]+$/, "", $2); print $2; exit }'; }
 
 probe() {
 	why=$(curl --fail --silent --show-error --output /dev/null --max-time 5 ${LARCH_CERTS:+--cacert "$LARCH_CERTS/ca.crt"} \
@@ -57,27 +60,29 @@ if [ "${1:-}" = --install ]; then
 	shift 2
 fi
 [ $# -gt 0 ] || fail "name the machines"
-skipped= returned=
+nodes=$(larch status)
+for machine in "$@"; do
+	[ -n "$(rows_of "${machine%%=*}")" ] ||
+		fail "${machine%%=*} is no node of this cluster: give an id, address or host as larch status shows it"
+done
+skipped=
 for machine in "$@"; do
 	node=${machine%%=*} host=${machine#*=}
 	advertised=$host
 	[ "$node" = "$host" ] || advertised=$(advertised_host)
 	if ! before=$(boot_id); then
-		! probe /healthz || fail "the node on $host is running, but ssh cannot reach its machine"
+		nodes=$(larch status)
+		if rows_of "$node" | grep -qv ' DOWN ' || probe /healthz; then
+			fail "the node on $host is running, but ssh cannot reach its machine"
+		fi
 		skipped="$skipped $host"
 		continue
-	fi
-	# This is a time, and not a wait for the last node to lead, because a node far from every home rightly leads nothing.
-	if [ -n "$returned" ]; then
-		echo "Giving $returned $WARM_UP s to warm up."
-		sleep "$WARM_UP"
 	fi
 	# Beside a dead machine, this waits until the replicas that the two shared have been rebuilt elsewhere.
 	larch node can-stop "$node" --wait "${PATIENCE}s"
 	$step
 	await ready probe /readyz
 	echo "$host is back."
-	returned=$host
 done
 [ -z "$skipped" ] || echo "Down, and so not $stepped:$skipped"
 [ $step = reboot_machine ] || echo "Once you will not go back, run larch upgrade finalize."

@@ -73,6 +73,7 @@ type Host interface {
 	Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error))
 	Transfer(id keyspace.RangeID, to keyspace.NodeID)
 	PrepareToLead(keyspace.RangeID) (ready bool)
+	ExpectCalls(perSec float64)
 	Measure(id keyspace.RangeID, done func(middle string, err error))
 	SeekKeys(id keyspace.RangeID, span keyspace.Span, use func(seek func(from string) string), done func(error))
 	Verify(id keyspace.RangeID, awaited bool, done func(host.Verdict, error))

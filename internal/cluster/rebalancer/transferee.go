@@ -39,6 +39,8 @@ func (r *receiver) answerOffer(from keyspace.NodeID, o message) message {
 	}
 	if answer.yes && !r.prepare(o.rangeID, lead) {
 		answer.kind = preparing
+	} else if answer.yes {
+		r.cfg.Host.ExpectCalls(o.weight[placement.Rate])
 	}
 	return answer
 }

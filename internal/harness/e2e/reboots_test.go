@@ -158,15 +158,12 @@ func TestCanStop(t *testing.T) {
 	c.script("STOCK.ADD k 5 a -> 5")
 }
 
-// roll runs deploy/roll.sh on machines named n1, n2 and so on. Stand-ins for ssh and curl lead to the cluster's nodes,
-// and one for sleep prints the pauses between machines.
+// roll runs deploy/roll.sh on machines named n1, n2 and so on. Stand-ins for ssh and curl lead to the cluster's nodes.
 func (c *cluster) roll(patience time.Duration, flags ...string) run {
 	curl, err := exec.LookPath("curl")
 	if err != nil {
 		c.t.Skip("needs curl")
 	}
-	sleep, err := exec.LookPath("sleep")
-	must(c.t, err)
 	machines := http.NewServeMux()
 	names := flags
 	for _, n := range c.Nodes() {
@@ -202,8 +199,7 @@ func (c *cluster) roll(patience time.Duration, flags ...string) run {
 	for name, script := range map[string]string{
 		"ssh": `case $4 in cat) ` + get + `/"$3/cat";; systemctl) ` + get + `/"$3/$5";; ` +
 			`*) cd "` + c.Dir() + `/$3" && shift 3 && "$@";; esac`,
-		"curl":  "for url; do :; done; " + get + `/"${url#http://}"`,
-		"sleep": `if [ "$1" = 1 ]; then exec ` + sleep + ` 1; fi; echo "slept $1 s"`, // only its polling takes real time
+		"curl": "for url; do :; done; " + get + `/"${url#http://}"`,
 	} {
 		must(c.t, os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\n"+script+"\n"), 0o755))
 	}
@@ -233,8 +229,17 @@ func TestTheRollGoesOnBesideADeadMachineOnceItsReplicasAreRebuilt(t *testing.T) 
 	c.Node(0).Kill()
 	c.roll(time.Second).fails("n1 is down", "would stop without")
 	c.verb("node drain n1").prints()
-	c.roll(waitLimit).prints("n2 is back.\nGiving n2 60 s to warm up.\nslept 60 s", "n3 is back.\nGiving n3", "n4 is back.\nDown", "not rebooted: n1")
+	c.roll(waitLimit).prints("n2 is back.\n", "n3 is back.\n", "n4 is back.\nDown", "not rebooted: n1")
 	c.script("STOCK.GET k -> [5 0]")
+}
+
+func TestTheRollRebootsNothingIfANameIsMisspelt(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	pid := c.Node(0).PID()
+	if c.roll(waitLimit, "n1", "m2").fails("m2 is no node of this cluster"); c.Node(0).PID() != pid {
+		t.Error("n1 was rebooted")
+	}
 }
 
 // The test runs the unit's ExecStop as systemd would, with a stand-in for systemctl.

@@ -39,6 +39,25 @@ func TestInAnOverloadRoutedCommandsAreAnsweredAsPromptlyAsAGoClients(t *testing.
 	knownissue.Expect(t, "routed-answers-are-late-in-overload", late)
 }
 
+// A read of a cold row waits for its look-up and for its voters' confirmation at once.
+func TestAColdReadCountsOnceAmongTheCallsUnderWay(t *testing.T) {
+	t.Parallel()
+	const reads = 100
+	w, leader := strained(t)
+	w.Run(time.Second)
+	most := int64(0)
+	for range reads {
+		w.attempt(w.next(command.StockGet), time.Second, func(command.Status, time.Duration) {})
+	}
+	for range 1000 {
+		w.Run(50 * time.Microsecond)
+		most = max(most, leader.Member().Host.Stats().Calls)
+	}
+	if left := leader.Member().Host.Stats().Calls; most < reads*3/4 || most > reads || left != 0 {
+		t.Errorf("of %d reads, up to %d were under way, and %d at the end", reads, most, left)
+	}
+}
+
 // The host takes a fifth of the node's time, in one piece each second. The load needs under half, and the other nodes are idle.
 func TestANodeWithRoomRefusesNothingThoughItsHostStealsTime(t *testing.T) {
 	t.Parallel()

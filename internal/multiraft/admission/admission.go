@@ -100,6 +100,14 @@ func (c *Controller) WatchFront(delay func() time.Duration) {
 	c.front = delay
 }
 
+// Expect says that the node is about to lead a range which has so many calls a second. They are usual from the start,
+// and would otherwise pass for a surge until the average had caught up with them.
+func (c *Controller) Expect(callsPerSec float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limits[Serving].queue.usualRate += callsPerSec
+}
+
 // Delay is how long a task waits for all the pools, or zero if the node is quiet.
 func (c *Controller) Delay() time.Duration {
 	if c.rt.Now() > time.Duration(c.sampleAt.Load())+linger {

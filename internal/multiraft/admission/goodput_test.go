@@ -133,6 +133,68 @@ func TestANodeCatchesUpAfterAPauseWithoutRefusing(t *testing.T) {
 	}
 }
 
+// Each pause but the first comes before the last one's arrears have been worked off.
+func TestANodeCatchesUpAfterLongPausesWithoutRefusing(t *testing.T) {
+	n := newBusyNode()
+	for _, running := range []time.Duration{300 * time.Millisecond, 300 * time.Millisecond, 3 * time.Second} {
+		n.pass(0.6, 400*time.Millisecond)
+		if o := n.run(0.6, running); o.refused > 0 || n.Shedding() {
+			t.Fatalf("%+v", o)
+		}
+	}
+	if o := n.run(0.6, time.Second); o.lastWait > 10*time.Millisecond {
+		t.Errorf("afterwards: %+v", o)
+	}
+}
+
+// It answers more than is usual whenever it runs, but it runs for only a third of the time.
+func TestANodeThatPausesMoreThanItCanMakeUpForRefuses(t *testing.T) {
+	n, last := newBusyNode(), outcome{}
+	for range 30 {
+		n.pass(0.6, 400*time.Millisecond)
+		last = n.run(0.6, 200*time.Millisecond)
+	}
+	if last.refused == 0 || last.lastWait > longestCatchUp {
+		t.Errorf("%+v", last)
+	}
+}
+
+func TestArrearsThatDoNotShrinkAreAnOverload(t *testing.T) {
+	n := newBusyNode()
+	n.otherWork = 9 * time.Millisecond
+	if o := n.run(0.6, 3*time.Second); o.refused == 0 || !n.Shedding() || o.lastWait > 200*time.Millisecond {
+		t.Errorf("%+v", o)
+	}
+}
+
+func TestTheCallsOfARangeThatIsTakenOverAreUsualFromTheStart(t *testing.T) {
+	const callsPerSec, burst = 100_000, 4 * burstCalls
+	for _, isTold := range []bool{false, true} {
+		n := newNode()
+		n.WatchFront(func() time.Duration { return 3 * target })
+		if isTold {
+			n.Expect(callsPerSec)
+		}
+		n.Run(samplePeriod)
+		if quota := n.Open(Serving, burst); quota.Take(Arrival{}) != isTold {
+			t.Errorf("that it was told is %v, and that it refuses a call behind %d others is too", isTold, burst)
+		}
+	}
+}
+
+func TestABurstThatIsRefusedIsNoSignOfPressure(t *testing.T) {
+	n := newNode()
+	n.main.wait = 3 * target
+	n.offer(arrivalOf(command.StockGet), leastCalls-1)
+	quota := n.Open(Serving, 100*burstCalls)
+	isAdmitted := quota.Take(Arrival{})
+	quota.Close()
+	n.Run(samplePeriod)
+	if n.Open(Serving, 0); isAdmitted || !n.Refusing() || n.Shedding() {
+		t.Errorf("admitted is %v, refusing is %v, and shedding is %v", isAdmitted, n.Refusing(), n.Shedding())
+	}
+}
+
 // The node of TestANodeThatKeepsUpRefusesNothingThoughItsTasksWait only seems to keep up, if its followers do not.
 func TestANodeWhoseFollowersAreBehindLeavesThemTime(t *testing.T) {
 	n := newBusyNode()

@@ -157,7 +157,7 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 	}
 	seen.turnWait, seen.diskWait = l.turnWait.follow(seen.turnWait, elapsed), l.diskWait.follow(seen.diskWait, elapsed)
 	if (isLate || isRefusing) && l.queue.isCatchingUp() && !l.overloaded(now) {
-		l.enforce(bounds{int64(l.queue.ceiling() + l.queue.arrears), unbounded.backlogMillis})
+		l.enforce(bounds{int64(l.queue.ceiling() + l.queue.arrears), longestCatchUp.Milliseconds()})
 		return
 	}
 

@@ -66,11 +66,12 @@ func (q *queue) follow(elapsed time.Duration, isLate bool, t traffic) {
 	}
 
 	q.recentRate += float64(ran) / float64(leastWork) * (answered/elapsed.Seconds() - q.recentRate)
-	if !isLate || !q.isCatchingUp() {
-		weight := float64(ran) / float64(averagingPeriod)
-		q.usualRate += weight * (float64(t.admitted)/elapsed.Seconds() - q.usualRate)
-		q.usualCalls += weight * (float64(t.underWay) - q.usualCalls)
+	if isLate && q.isCatchingUp() {
+		return
 	}
+	weight := float64(ran) / float64(averagingPeriod)
+	q.usualRate += weight * (float64(t.admitted)/elapsed.Seconds() - q.usualRate)
+	q.usualCalls += weight * (float64(t.underWay) - q.usualCalls)
 }
 
 func (q *queue) usualCallsIn(d time.Duration) float64 { return q.usualRate * d.Seconds() }

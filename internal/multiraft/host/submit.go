@@ -24,6 +24,9 @@ func (h *Host) underWay() int64 {
 	return h.admission.Charged() + max(0, h.readIndex.Waiting()-h.chargedUnconfirmed.Load())
 }
 
+// ExpectCalls tells admission of a range that is about to be led here; see admission.Controller.Expect.
+func (h *Host) ExpectCalls(perSec float64) { h.admission.Expect(perSec) }
+
 // awaitsNews reports whether calls to a group must wait, at a node that has been away.
 func (h *Host) awaitsNews(g *group) bool {
 	return !h.cfg.Abreast(g.desc.Load().Voters() == 1)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -92,5 +93,18 @@ func TestANodeWithOneReadThatHangsIsStalledThoughOthersEnd(t *testing.T) {
 	err = errors.Join(err, <-ended)
 	if after := stalled(); err != nil || before || !during || after {
 		t.Errorf("stalled was %v before the read, %v during it and %v after it (%v)", before, during, after, err)
+	}
+}
+
+func TestASyncIsNotBlamedForAPauseOfTheProcess(t *testing.T) {
+	d := New(Config{QueueDelay: func() time.Duration { return time.Minute }})
+	if d.syncStalled(d.watchSync(2 * stallLimit)) {
+		t.Error("the first look after a pause has found a stall")
+	}
+	d.watchSync(0)
+	for age := Period; age <= hurtingStallLimit+Period; age += Period {
+		if got, want := d.syncStalled(d.watchSync(age)), age > hurtingStallLimit; got != want {
+			t.Errorf("that a sync of %v is a stall is %v", age, got)
+		}
 	}
 }

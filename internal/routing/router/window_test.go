@@ -1,10 +1,12 @@
 package router
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
 )
 
 // line is a node at some distance, which serves calls in order, a millisecond at a time.
@@ -116,6 +118,40 @@ func TestWindowSitsOutAPause(t *testing.T) {
 		t.Errorf("%d calls were refused", refused)
 	}
 }
+
+// The pause outlasts the deadlines, so the answers after it are wasted ones.
+func TestWindowSitsOutAPauseWhileItsQueueShrinks(t *testing.T) {
+	l := &line{deadline: 250 * time.Millisecond, now: time.Hour}
+	refused := l.run(time.Second, 30, 50).refused
+	for range 3 {
+		refused += l.run(400*time.Millisecond, 30, 0).refused + l.run(450*time.Millisecond, 30, 50).refused
+	}
+	if refused > 0 {
+		t.Errorf("%d calls were refused", refused)
+	}
+}
+
+func TestOneBurstOfRefusalsBeginsNoThrottle(t *testing.T) {
+	now := time.Hour
+	win := &window{agedAt: now}
+	for range 1000 {
+		win.noteServed()
+	}
+	for end := now + queueGrace/2; now < end; now += 10 * time.Microsecond {
+		win.noteOverloaded(now)
+	}
+	if !win.allows(unlucky{}, now, command.Ordinary) {
+		t.Error("a call was held back")
+	}
+	if win.noteOverloaded(now + queueGrace/2); win.allows(unlucky{}, now+queueGrace/2, command.Ordinary) {
+		t.Error("refusals that last have begun no throttle")
+	}
+}
+
+// unlucky is a Runtime by whose draws no call passes a throttle.
+type unlucky struct{ sched.Runtime }
+
+func (unlucky) Random() uint64 { return math.MaxUint64 }
 
 func TestWindowDoesNotHideASilentNode(t *testing.T) {
 	l := &line{now: time.Hour}
