@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -21,14 +22,17 @@ func TestAStoppingNodeSharesOutItsLoadInTurnsAndByCapacity(t *testing.T) {
 	stopping, small, large := c.Machine(1), c.Machine(2), c.Machine(3)
 	small.Cores = 1
 	c.watch(20 * time.Second)
-	led := stopping.Member().Host.Stats().Leaders
+	led, balanced := stopping.Member().Host.Stats().Leaders, c.count(observe.TransferForBalance)
 	hasLeft := leave(stopping)
 	if c.Run(250 * time.Millisecond); stopping.Member().Host.Stats().Leaders < led/2 {
 		t.Errorf("it gave up most of its %d leaderships at once", led)
 	}
 	c.Require("it has left", 2*time.Second, hasLeft)
-	if share := c.led(small) / (c.led(small) + c.led(large)); math.Abs(share-1.0/3) > 0.05 || c.led(stopping) > 0 {
+	if share := c.led(small) / (c.led(small) + c.led(large)); math.Abs(share-1.0/3) > 0.03 || c.led(stopping) > 0 {
 		t.Errorf("the node with a third of the cores leads %.2f of the traffic", share)
+	}
+	if c.Run(5 * time.Second); c.count(observe.TransferForBalance) > balanced {
+		t.Error("the others had to even out what they had been given")
 	}
 }
 

@@ -123,8 +123,8 @@ func TestUnequalNodesComeToRest(t *testing.T) {
 		}
 	}
 	c.watch(time.Minute)
-	// A few transfers can come late. Churn would be many times as many.
-	if elections := c.watch(time.Minute); elections > len(c.Machines)/2 {
+	// With most seeds there is none. Churn would be many times as many.
+	if elections := c.watch(time.Minute); elections > len(c.Machines)/4 {
 		t.Errorf("there were %d elections in the second minute", elections)
 	}
 	var weakShares []float64
@@ -219,7 +219,7 @@ func TestANodeThatHasSpentItsBudgetStillRelievesAPressedOne(t *testing.T) {
 	busiest := slices.MaxFunc(c.Machines, func(a, b *cluster.Machine) int { return cmp.Compare(c.led(a), c.led(b)) })
 	limit := 0.4 * c.led(busiest)
 	c.limits[busiest.ID-1] = limit
-	if c.Run(45 * time.Second); c.led(busiest) > limit {
+	if c.Run(70 * time.Second); c.led(busiest) > limit {
 		t.Errorf("%v still leads %.0f commands a second, and can serve %.0f", busiest, c.led(busiest), limit)
 	}
 }

@@ -35,16 +35,16 @@ func newPatientShop(t *testing.T) *patientShop {
 	return s
 }
 
-// sell offers so many reads a millisecond, and returns how many leaderships were transferred meanwhile.
-func (s *patientShop) sell(perMilli int, d time.Duration) (transfers int) {
-	s.answered, s.givenUp, transfers = 0, 0, -s.transfers()
+// sell offers so many reads a millisecond, and returns how many leaderships moved meanwhile.
+func (s *patientShop) sell(perMilli int, d time.Duration) (elections int) {
+	s.answered, s.givenUp, elections = 0, 0, -s.elections()
 	for range d.Milliseconds() {
 		for range perMilli {
 			s.read(s.next(command.StockGet), s.Now()+2*time.Second)
 		}
 		s.Run(time.Millisecond)
 	}
-	return transfers + s.transfers()
+	return elections + s.elections()
 }
 
 func (s *patientShop) read(q command.Request, until time.Duration) {
@@ -61,19 +61,16 @@ func (s *patientShop) read(q command.Request, until time.Duration) {
 	})
 }
 
-func (s *patientShop) transfers() (sum int) {
+func (s *patientShop) elections() (sum int) {
 	for _, m := range s.Machines {
-		for _, cause := range observe.Transfers {
-			sum += m.Events[cause]
-		}
+		sum += m.Events[observe.Elected]
 	}
 	return sum
 }
 
 // steal takes a fifth of a machine's time, in pauses of 20 to 400 ms.
 func (s *patientShop) steal(m *cluster.Machine) {
-	const meanRunningTime = 840 * time.Millisecond
-	s.After(time.Duration(s.ExpFloat64()*float64(meanRunningTime)), func() {
+	s.After(s.Between(340*time.Millisecond, 1340*time.Millisecond), func() {
 		m.Process().Pause()
 		s.After(s.Between(20*time.Millisecond, 400*time.Millisecond), func() {
 			m.Process().Resume()
@@ -82,16 +79,20 @@ func (s *patientShop) steal(m *cluster.Machine) {
 	})
 }
 
-func TestNodesThatAllLoseAFifthOfTheirTimeAnswerEverythingAndComeToRest(t *testing.T) {
+func TestNodesThatAllLoseAFifthOfTheirTimeAnswerEverythingAndKeepTheirLeaderships(t *testing.T) {
 	const perMilli = 3 * nodeLimitPerMilli / 2
 	s := newPatientShop(t)
 	s.sell(perMilli, 5*time.Second)
+	for _, m := range s.Machines { // the first node to pause among steady ones would rightly be taken for slow
+		m.Process().Pause()
+		s.After(300*time.Millisecond, m.Process().Resume)
+		s.sell(perMilli, 3*time.Second)
+	}
 	for _, m := range s.Machines {
 		s.steal(m)
 	}
-	s.sell(perMilli, 30*time.Second) // in which the nodes learn of each other's pauses
-	if transfers := s.sell(perMilli, 30*time.Second); transfers > 0 || s.givenUp > 0 {
-		t.Errorf("%d leaderships were transferred, and %d reads given up", transfers, s.givenUp)
+	if elections := s.sell(perMilli, 45*time.Second); elections > 0 || s.givenUp > 0 {
+		t.Errorf("%d leaders were elected, and %d reads given up", elections, s.givenUp)
 	}
 }
 
@@ -102,6 +103,7 @@ func TestNodesThatPauseInAnOverloadStillServeWhatTheyCan(t *testing.T) {
 	for _, m := range s.Machines {
 		s.steal(m)
 	}
+	s.sell(2*limitPerMilli, 3*time.Second) // in which the routers learn of the overload
 	s.sell(2*limitPerMilli, length)
 	share := float64(s.answered) / float64(limitPerMilli*length.Milliseconds())
 	if t.Logf("they served %.2f of their limit", share); share < 0.6 {

@@ -133,8 +133,7 @@ func (win *window) noteAnswer(now, sent time.Duration, ahead int) {
 	}
 	allowed := win.base + queueTarget
 	if hasPaused := now > win.answeredAt+queueGrace; hasPaused {
-		// The node or this process has stood still. No queue could shrink meanwhile, so it is judged afresh.
-		win.lateness, win.limitedUntil, win.limited = lateness{}, 0, false
+		win.lateness = lateness{} // no queue could shrink while the node or this process stood still
 	}
 	win.answeredAt = now
 	isStanding := win.lateness.follow(now, took, took > allowed)
