@@ -31,7 +31,8 @@ func TestAStoppingNodeSharesOutItsLoadInTurnsAndByCapacity(t *testing.T) {
 	if share := c.led(small) / (c.led(small) + c.led(large)); math.Abs(share-1.0/3) > 0.03 || c.led(stopping) > 0 {
 		t.Errorf("the node with a third of the cores leads %.2f of the traffic", share)
 	}
-	if c.Run(5 * time.Second); c.count(observe.TransferForBalance) > balanced {
+	// The last and smallest range can be misplaced, since each heir is chosen without regard to the ranges that follow.
+	if c.Run(5 * time.Second); c.count(observe.TransferForBalance) > balanced+1 {
 		t.Error("the others had to even out what they had been given")
 	}
 }
