@@ -100,6 +100,14 @@ func (c *Controller) WatchFront(delay func() time.Duration) {
 	c.front = delay
 }
 
+// Expect says that the node is about to lead a range which has so many calls a second. They are usual from the start,
+// and would otherwise pass for a surge until the average had caught up with them.
+func (c *Controller) Expect(callsPerSec float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limits[Serving].queue.usualRate += callsPerSec
+}
+
 // Delay is how long a task waits for all the pools, or zero if the node is quiet.
 func (c *Controller) Delay() time.Duration {
 	if c.rt.Now() > time.Duration(c.sampleAt.Load())+linger {
@@ -203,6 +211,7 @@ func (q *Quota) Close() {
 	if q.refused == 0 {
 		return
 	}
+	l.refused.Add(int64(q.refused))
 	l.refusingUntil.Store(int64(c.rt.Now() + staysInForce))
 	if q.stage == Routing { // a port words its refusals itself
 		c.refused[command.Overloaded].Add(q.refused)
@@ -216,7 +225,8 @@ func (c *Controller) sample(now time.Duration) {
 
 	busy := false // a quiet node's workers are left asleep
 	for i := range c.limits {
-		busy = busy || c.limits[i].underWay.Load() >= leastCalls/2 || c.limits[i].refusing(now)
+		l := &c.limits[i]
+		busy = busy || max(l.underWay.Load(), int64(l.queue.arrears)) >= leastCalls/2 || l.refusing(now)
 	}
 	seen := reading{refusesEnough: c.weighRefusals(elapsed), followersLag: c.followersLag()}
 	if busy && c.front != nil {
