@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/tls"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,13 +82,13 @@ type Config struct {
 func NewServer(cfg Config) *rpc.Server {
 	s, server := &service{cfg: cfg, cuts: make(chan struct{}, maxCuts)}, rpc.NewServer(rpc.Config{
 		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor, VetStream: cfg.VetStream, Callers: cfg.Callers,
-		Budget: cfg.Budget, NoMemory: errNoMemory, Overloaded: errOverloaded, Rank: rankOf,
+		Budget: cfg.Budget, NoMemory: errNoMemory, Overloaded: errOverloaded, Stale: errStale, Rank: rankOf,
 		MaxRequestBytes: call.MaxBytes + 1<<10, TooLarge: errTooLarge, Unmarshal: unmarshal,
 		OperatorPrefix: "/" + strings.TrimSuffix(adminpb.Admin_ServiceDesc.ServiceName, "Admin"),
 	})
 	larchpb.RegisterLarchServer(server, s)
 	for name, method := range briefMethods {
-		server.RegisterCommand(name, briefMethod{method, s})
+		server.RegisterCommand(name, briefMethod{method, s, !slices.Contains(briefReads, name)})
 	}
 	reflection.Register(server)
 	return server

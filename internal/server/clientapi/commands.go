@@ -50,7 +50,15 @@ var briefMethods = map[string]brief{
 type briefMethod struct {
 	brief
 	service *service
+	writes  bool
 }
+
+// briefReads are those of the briefMethods that do not write.
+var briefReads = []string{
+	larchpb.Larch_StockGet_FullMethodName, larchpb.Larch_StockStatus_FullMethodName, larchpb.Larch_Exists_FullMethodName,
+}
+
+func (m briefMethod) Writes() bool { return m.writes }
 
 func (m briefMethod) Prepare(k *rpc.Call, request []byte, c *command.Call) (command.Submitter, error) {
 	key, cmd, err := m.decode(request)
@@ -66,7 +74,7 @@ func (m briefMethod) Prepare(k *rpc.Call, request []byte, c *command.Call) (comm
 	}
 	if cmd.Op.Writes() {
 		if !k.Gate().AdmitWrite() {
-			return nil, failure(k.Verdict(command.Unavailable), gate.FrozenReason)
+			return nil, failure(command.Unavailable, gate.FrozenReason)
 		}
 		c.Stamp = k.Stamp
 	}

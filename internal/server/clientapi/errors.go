@@ -16,6 +16,7 @@ import (
 var (
 	errOverloaded = failure(command.Overloaded, command.NodeLoad.String())
 	errNoMemory   = failure(command.Overloaded, "the node has no memory for so many calls at once")
+	errStale      = failure(command.Stale, "")
 	errTooLarge   = failure(command.Invalid, "the request is too large; a value may have at most 1 MiB")
 )
 

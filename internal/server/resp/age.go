@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"errors"
 	"strconv"
 
@@ -32,40 +33,29 @@ func (c *conn) wasSentTooLongAgo(t *task) bool {
 	return c.sentAt != 0 && !c.server.node.Load().Ticks().Covers(c.sentAt, t.stamp)
 }
 
-// verdict returns the status with which to answer a write that has failed; see gate.Gate.Verdict.
-//
-// Stale says that the write never applies afterwards. That cannot be said while the connection is still submitting an
-// earlier write to the key, of which this one may be a repeat.
-func (c *conn) verdict(p *part, status command.Status) command.Status {
-	verdict := c.Socket.Gate.Verdict(status, p.task.cameBy)
-	if verdict == status {
-		return status
+// appendReply appends the reply to a task. Every reply passes through here, so no refusal escapes the gate's verdict: none
+// invites the retry of a write that has been here for so long that an earlier copy of it may have been forgotten.
+func (p *pipeline) appendReply(out []byte, t *task) []byte {
+	before := len(out)
+	out = t.appendReply(out)
+	if !t.isWrite || !invitesRetry(out[before:]) || p.gate.Verdict(command.Unavailable, t.cameBy) != command.Stale {
+		return out
 	}
-	if q := c.pipeline.queues.find(p.key, hashKey(p.key)); q != nil && q.unknownBytes > 0 {
-		return command.Unknown
-	}
-	return verdict
-}
-
-// untried words the refusal of a command that was not tried. It invites a retry, unless the command is a write that
-// has been here for so long that an earlier copy of it may have been forgotten.
-func (c *conn) untried(t *task, reason string) string {
-	if !t.writes() {
-		return tryAgain + reason
-	}
-	refused := t.parts[0]
-	c.pipeline.refusedCarts.noteRefusal(refused.key, &refused.command)
-	refused.status, refused.reason = c.verdict(&refused, command.Unavailable), reason
-	return refused.failure()
-}
-
-// forbidLateRetry lets the gate judge the age of each write that has failed.
-func (c *conn) forbidLateRetry(t *task) {
+	// STALE says that the write never applies afterwards. That cannot be said while the connection is still submitting
+	// an earlier write to the key, of which this one may be a repeat.
+	inDoubt := p.hasUnknownWrite(t.refusedKey)
 	for i := range t.parts {
-		if p := &t.parts[i]; p.status != command.Done && p.command.Op.Writes() {
-			if p.status = c.verdict(p, p.status); p.status == command.Stale && t.problem != "" {
-				t.problem = stale
-			}
-		}
+		inDoubt = inDoubt || p.hasUnknownWrite(t.parts[i].key)
 	}
+	if inDoubt {
+		return redcon.AppendError(out[:before], unknownOutcome)
+	}
+	return redcon.AppendError(out[:before], stale)
+}
+
+func invitesRetry(reply []byte) bool { return bytes.HasPrefix(reply, []byte("-TRYAGAIN")) }
+
+func (p *pipeline) hasUnknownWrite(key string) bool {
+	q := p.queues.find(key, hashKey(key))
+	return q != nil && q.unknownBytes > 0
 }

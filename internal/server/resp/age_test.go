@@ -2,11 +2,13 @@ package resp
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/auth"
 )
 
 func TestAWriteIsRefusedIfItWasSentBeforeIdsAreSureToBeRemembered(t *testing.T) {
@@ -50,5 +52,28 @@ func TestAnOldWriteIsNotStaleWhileACopyOfItMayYetApply(t *testing.T) {
 		refused.Finish(command.Unavailable)
 		c.expect("-UNKNOWN", "-UNKNOWN", "-STALE")
 		next(t, held).Finish(command.Stale)
+	})
+}
+
+func TestAnOldWriteIsStaleThoughItIsRefusedForItsToken(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		var records tokenRecords
+		var unsure atomic.Bool
+		f, tokens := new(fake), records.gate()
+		tokens.Sure = func() bool { return !unsure.Load() }
+		s := serve(t, f, Config{Gate: tokens, Timeout: time.Minute})
+		held := f.hold(func(*command.Call) bool { return true })
+		s.heard.Hear(s.heard.Reading().WithWindow(ticks.MinWindow))
+		s.tick(0)
+		c := s.dial(t)
+		c.send("AUTH "+records.issue(t, "till", auth.Grant{Role: auth.Write}), "STOCK.GET slow")
+		c.expect("OK")
+		slow := next(t, held)
+		unsure.Store(true)
+		c.send("STOCK.ADD k -1 sale", "STOCK.GET k")
+		time.Sleep(2 * ticks.MinWindow)
+		f.finish(slow)
+		c.expect("[0 0]", "-STALE", "-TRYAGAIN")
 	})
 }

@@ -153,7 +153,7 @@ func (c *conn) admit() (err error) {
 func (c *conn) admitNext() (taken bool, _ error) {
 	p, t := &c.pipeline, c.next
 	if len(t.parts) > 0 && p.late(t) {
-		t.giveUp(c.untried(t, tooLate))
+		c.giveUpUntried(t, tooLate)
 	}
 	if t.glances = c.mayGlance(t); !p.owed.any() && p.enter(t) {
 		if t.glances {
@@ -202,7 +202,6 @@ func (c *conn) collect() {
 func (c *conn) answer() {
 	c.pipeline.resumeDeletes()
 	for c.pipeline.answerable() {
-		c.forbidLateRetry(c.pipeline.head)
 		c.noteIfSlow(c.pipeline.head)
 		c.out = c.pipeline.answer(c.out, &c.outMemory)
 	}

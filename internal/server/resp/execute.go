@@ -32,7 +32,7 @@ func (c *conn) execute(t *task, v *verb, name string, args []string) *task {
 		c.login, c.grant, c.denied = nobody, auth.Grant{}, auth.ErrNoToken
 	}
 	if v != nil {
-		t.verb, c.lastVerb = v.name, v.name
+		t.verb, c.lastVerb, t.isWrite = v.name, v.name, v.writes
 	}
 	switch {
 	case c.inMulti && !strings.EqualFold(name, "QUIT") || v == nil && strings.EqualFold(name, "MULTI"):
@@ -70,16 +70,36 @@ func (c *conn) execute(t *task, v *verb, name string, args []string) *task {
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
 		} else if t.writes() && !c.Socket.Gate.AdmitWrite() {
-			t.refuse(c.untried(t, gate.FrozenReason))
+			t.refuse(tryAgain + gate.FrozenReason)
 		} else if t.writes() && c.wasSentTooLongAgo(t) {
-			t.refuse(c.untried(t, sentTooLongAgo))
+			t.refuse(tryAgain + sentTooLongAgo)
 		} else if p := &t.parts[0]; p.command.Op.Lists() {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		} else if p.command.Op.Plain() && t.writes() {
 			c.sentPlainWrite = true
 		}
 	}
+	if invitesRetry(t.text) {
+		c.noteUnparsed(t, v, args)
+	}
 	return t
+}
+
+// noteUnparsed follows the refusal of a command that has no parts. v is nil if the port does not know its name.
+func (c *conn) noteUnparsed(t *task, v *verb, args []string) {
+	if t.isWrite = v != nil && v.writes; t.isWrite && len(args) > 0 {
+		t.refusedKey = own(args[0])
+		c.pipeline.refusedCarts.noteWords(v, args)
+	}
+}
+
+// giveUpUntried refuses a command that has been parsed, and has yet to enter the pipeline.
+func (c *conn) giveUpUntried(t *task, reason string) {
+	if t.writes() {
+		t.refusedKey = t.parts[0].key
+		c.pipeline.refusedCarts.noteRefusal(t.refusedKey, &t.parts[0].command)
+	}
+	t.giveUp(tryAgain + reason)
 }
 
 func (v *verb) help(name string) string { return "usage: " + strings.ToUpper(name) + " " + v.usage }

@@ -154,7 +154,14 @@ func (c *conn) unclaimCommand() {
 
 func (c *conn) refuseCommand(problem string) *task {
 	c.unclaimCommand()
-	return c.endCommand().giveUp(problem)
+	words := c.args
+	t := c.endCommand().giveUp(problem)
+	if len(words) > 0 {
+		c.noteUnparsed(t, findVerb(words[0]), words[1:])
+	} else {
+		t.isWrite = true // it was too large to be read, as mostly writes are
+	}
+	return t
 }
 
 // endCommand returns a task that has the memory of the command.

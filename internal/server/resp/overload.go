@@ -1,7 +1,5 @@
 package resp
 
-import "strconv"
-
 // An overloaded node may refuse several commands for each that it serves. So it decides by the verb alone, and most
 // such refusals get no task: they are counted with the pipeline's last, and follow its reply.
 
@@ -17,9 +15,8 @@ func (c *conn) admits(v *verb, args []string) bool {
 	c.loader.sent[v.rank] = true
 	prefersToWait := c.loader.waits || v.values && (p.readsLarge || !p.sized)
 	admitted := prefersToWait || c.Admit(v.rank, c.arrival.cameBy)
-	if !admitted && v.reservesCart && len(args) > 1 {
-		version, _ := strconv.ParseInt(args[1], 10, 64) // one that is no number is zero, and holds nothing back
-		p.refusedCarts.add(args[0], version)
+	if !admitted {
+		p.refusedCarts.noteWords(v, args)
 	}
 	return admitted
 }

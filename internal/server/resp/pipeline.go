@@ -49,8 +49,10 @@ type task struct {
 	feed    *feedRead // nil unless it reads the feed
 	timeline
 
-	changedSession bool // so no refusal can stand for its reply
-	glances        bool // its parts are in no keyQueue yet; see glance.go
+	isWrite        bool   // by its verb, even if it has been refused and has no parts
+	refusedKey     string // the first key of such a write
+	changedSession bool   // so no refusal can stand for its reply
+	glances        bool   // its parts are in no keyQueue yet; see glance.go
 	// trailingRefusals is how many commands came right after it, and were refused for the load.
 	trailingRefusals int
 
@@ -154,6 +156,7 @@ func (q *keyQueue) AnswerRun(calls []*command.Call) int { return q.inbox.PutRun(
 type pipeline struct {
 	connQuota
 	deadlines
+	gate       *gate.Gate
 	inbox      *reactor.Inbox
 	head, tail *task // awaiting their replies, in the order sent
 	queues     keyTable
@@ -509,7 +512,7 @@ func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 	if t.valueBytes > p.maxAnswer {
 		t.problem = p.tooLarge("ask for fewer keys at once")
 	}
-	out = t.appendReply(out)
+	out = p.appendReply(out, t)
 	if t.claimed {
 		p.reply.Keep(len(out) - before)
 	}

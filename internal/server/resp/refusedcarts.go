@@ -1,6 +1,10 @@
 package resp
 
-import "github.com/larchkv/larch/internal/base/command"
+import (
+	"strconv"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
 
 const behindRefusedReserve = "this cart's reserve did not get through on this connection; send that again first"
 
@@ -30,6 +34,14 @@ func (r *refusedCarts) add(name string, version int64) {
 func (r *refusedCarts) noteRefusal(key string, c *command.Command) {
 	if c.Op.Reserves() {
 		r.add(key, c.N)
+	}
+}
+
+// noteWords is noteRefusal for a command that has not been parsed.
+func (r *refusedCarts) noteWords(v *verb, args []string) {
+	if v.reservesCart && len(args) > 1 {
+		version, _ := strconv.ParseInt(args[1], 10, 64) // one that is no number is zero, and holds nothing back
+		r.add(args[0], version)
 	}
 }
 

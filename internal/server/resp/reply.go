@@ -121,6 +121,9 @@ func (p *part) severity() severity {
 	return refused
 }
 
+const unknownOutcome = "UNKNOWN no answer came in time, so this may have been applied; " +
+	"retry with the same id, within the id window"
+
 const stale = "STALE this was held up for longer than the id window; " +
 	"an earlier copy may have been applied, so do not retry"
 
@@ -135,7 +138,7 @@ func (p *part) failure() string {
 	case p.status == command.Forbidden:
 		return "NOPERM " + p.reason
 	case p.status == command.Unknown:
-		return "UNKNOWN no answer came in time, so this may have been applied; retry with the same id, within the id window"
+		return unknownOutcome
 	case p.status == command.Stale:
 		return stale
 	}

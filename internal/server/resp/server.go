@@ -131,7 +131,7 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}
 	c.spool.account = s.cfg.Budget.TryPool.Open(allowanceBytes)
-	c.pipeline.timeout = s.cfg.Timeout
+	c.pipeline.timeout, c.pipeline.gate = s.cfg.Timeout, client.Socket.Gate
 	c.forgetDrain = context.AfterFunc(s.drainBegun, client.Wake)
 	return c
 }

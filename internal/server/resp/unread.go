@@ -134,9 +134,9 @@ func (s *spool) read(space []byte) (n int, _ arrival) {
 func (c *conn) refuseToMakeRoom(t *task) {
 	p := &c.pipeline
 	if !t.changedSession {
-		t.giveUp(c.untried(t, repliesUnread))
+		c.giveUpUntried(t, repliesUnread)
 	}
-	if !p.owed.add(t.appendReply(nil), &p.account) {
+	if !p.owed.add(p.appendReply(nil, t), &p.account) {
 		p.owed.add(lastWords, &p.account)
 		c.quitting = true
 	}

@@ -21,6 +21,7 @@ type verb struct {
 	parse  func(t *task, args []string) error
 	render func([]byte, *task) []byte
 	counts bool // it changes a count without an id, and so needs Config.PlainCounters
+	writes bool
 	rank   command.Rank
 	values bool // its reply has values, which may be large
 	// reservesCart says that its first arguments are a cart and the version that it is to have.
@@ -92,8 +93,12 @@ func init() {
 		"COMMAND": {usage: "[COUNT | LIST | INFO [name ...] | DOCS]", max: many, local: (*conn).commands},
 		"CLUSTER": {max: many, local: (*conn).cluster},
 	}
+	reads := []string{
+		"STOCK.GET", "STOCK.MGET", "STOCK.HOLDS", "STOCK.STATUS", "STOCK.HISTORY", "CART.GET", "CART.LIST",
+		"FEED.START", "FEED.READ", "GET", "MGET", "EXISTS", "RANGE",
+	}
 	for name, v := range verbs {
-		v.name = name
+		v.name, v.writes = name, v.parse != nil && !slices.Contains(reads, name)
 	}
 	for name, op := range map[string]command.Op{
 		"STOCK.RESERVE": command.Reserve, "STOCK.EXTEND": command.Extend,

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
@@ -128,9 +130,15 @@ func (k *Call) signal() {
 	}
 }
 
-// Verdict is gate.Gate's, for a call that writes.
-func (k *Call) Verdict(status command.Status) command.Status {
-	return k.Gate().Verdict(status, k.cameBy)
+// verdict returns the status with which to end a call of a method, which may be nil. Every status passes through here,
+// so no refusal escapes the gate's verdict. The code Aborted is the one that invites a retry.
+func (c *conn) verdict(m *method, cameBy gate.Arrival, err error) *status.Status {
+	s := statusOf(err)
+	refusesWrite := s.Code() == codes.Aborted && m != nil && m.command != nil && m.command.Writes()
+	if refusesWrite && c.Socket.Gate.Verdict(command.Unavailable, cameBy) == command.Stale {
+		return statusOf(c.server.cfg.Stale)
+	}
+	return s
 }
 
 // Gate returns the gate of k's connection.

@@ -84,6 +84,8 @@ func (s *testServer) Prepare(k *Call, request []byte, c *command.Call) (command.
 	return s, err
 }
 
+func (s *testServer) Writes() bool { return true }
+
 func (s *testServer) Reply(c *command.Call) (proto.Message, error) { return &text{Value: c.Key}, nil }
 
 func (s *testServer) Submit(calls []*command.Call) {
@@ -110,7 +112,7 @@ func serve(t testing.TB, guard Guard) *testServer {
 	s := &testServer{t: t, address: l.Addr().String(), held: make(chan *command.Call, 4*maxCallsPerConnection)}
 	s.Server = NewServer(Config{
 		Guard: guard, Budget: memory, NoMemory: status.Error(codes.Aborted, "no memory"),
-		Overloaded:      status.Error(codes.Aborted, "overloaded"),
+		Overloaded: status.Error(codes.Aborted, "overloaded"), Stale: status.Error(codes.OutOfRange, "stale"),
 		MaxRequestBytes: 4 << 20, Unmarshal: proto.Unmarshal, OperatorPrefix: "/admin",
 		Rank: func(method string) command.Rank {
 			if method == echoCommand {

@@ -123,7 +123,7 @@ func (c *conn) begin(h *headerReader) {
 	switch {
 	case c.phase >= closing:
 	case err != nil:
-		c.writeStatus(h.stream, httpOK, statusOf(err), h.endsStream)
+		c.writeStatus(h.stream, httpOK, c.verdict(c.server.methods[h.get(":path")], c.in.cameBy, err), h.endsStream)
 	default:
 		if k.method.takesMany() {
 			k.serve(nil)

@@ -78,7 +78,7 @@ func statusOf(err error) *status.Status {
 
 // end has an open call's status follow its replies.
 func (k *Call) end(err error) {
-	k.ending, k.status = true, statusOf(err)
+	k.ending, k.status = true, k.conn.verdict(k.method, k.cameBy, err)
 	k.send()
 }
 

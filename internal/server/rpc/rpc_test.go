@@ -22,6 +22,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/auth"
 )
 
 // Calls are reused, and read buffers shared, so a mistake would give one caller another's reply.
@@ -221,6 +222,17 @@ func TestADrainNamesTheLastCallOfAClientThatDoesNotAnswerItsWarning(t *testing.T
 	c.expect("1: 10 bytes", "1: status 0")
 	s.Drain(10 * time.Millisecond)
 	c.expect("go away after 2147483647: NO_ERROR", "go away after 1: NO_ERROR", "EOF")
+}
+
+func TestAnOldWriteIsStaleThoughItIsRefusedAtItsHeaders(t *testing.T) {
+	s := serve(t, func(string, *Caller) (auth.Session, error) {
+		time.Sleep(ticks.MinWindow) // as if the node stood still here
+		return auth.Session{}, status.Error(codes.Aborted, "unsure of the token")
+	})
+	s.heard.Hear(s.heard.Reading().WithWindow(ticks.MinWindow))
+	c := s.dial(t)
+	c.call(echoCommand, "abc")
+	c.expect(fmt.Sprintf("1: status %d", codes.OutOfRange))
 }
 
 func TestAStreamThatIsRefusedByItsVettingIsNotHandled(t *testing.T) {

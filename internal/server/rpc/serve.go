@@ -85,9 +85,6 @@ func (k *Call) replyToCommand() {
 		k.end(k.unprepared)
 		return
 	}
-	if c := &k.routed; c.Status != command.Done && c.Writes() {
-		c.Status = k.Verdict(c.Status)
-	}
 	reply, err := k.method.command.Reply(&k.routed)
 	if err == nil {
 		k.unsent, err = appendMessage(k.briefReply[:0], reply)

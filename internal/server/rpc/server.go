@@ -55,6 +55,8 @@ type Config struct {
 	Callers   *callers.Board // may be nil
 	// These refuse a call for which the budget has no room, and one that has waited too long to be read.
 	NoMemory, Overloaded error
+	// Stale takes the place of any refusal that would invite the retry of an old write; see conn.verdict.
+	Stale error
 	// Rank says how soon the calls of a method are refused for the load. If it is nil, none is.
 	Rank            func(method string) command.Rank
 	MaxRequestBytes int
@@ -68,6 +70,8 @@ type Config struct {
 type Command interface {
 	// Prepare fills in c, and returns where to submit it. It keeps nothing of the request.
 	Prepare(k *Call, request []byte, c *command.Call) (command.Submitter, error)
+	// Writes reports whether the method's commands do.
+	Writes() bool
 	// Reply is given c once that has finished.
 	Reply(c *command.Call) (proto.Message, error)
 }
