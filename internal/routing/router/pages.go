@@ -12,12 +12,16 @@ import (
 
 const (
 	// A Scan begins with one range. Each that it finishes lets it ask widening more at once, up to maxWindow.
-	widening  = 7
-	maxWindow = 256
+	// While its pages are empty, as most are in a sweep of the feed, they cost little and it goes up to maxEmptyWindow.
+	widening                  = 7
+	maxWindow, maxEmptyWindow = 256, 2048
+	// leastPageBytes is the smallest reply size limit with which a page is read ahead.
+	leastPageBytes = 2 * itemGuessBytes
 
-	// What FirstReplyBytes allows for a range, and for an item.
-	rangeGuessBytes = 4 << 10
-	itemGuessBytes  = 2 * command.ItemBytes
+	// What FirstReplyBytes allows for a range, for one that is likely to be empty, and for an item.
+	emptyRangeGuessBytes = 2 * leastPageBytes
+	rangeGuessBytes      = 4 << 10
+	itemGuessBytes       = 2 * command.ItemBytes
 )
 
 // Source is what a Listing needs of a Router.
@@ -48,6 +52,7 @@ type Listing struct {
 	MaxReplyBytes int
 
 	asked        []*page // in key order
+	askedBytes   int     // the sum of their reply size limits
 	window       int     // how many more may be asked for besides the first
 	bytes, items int     // of a recent page: the largest, halved for each page since
 	begun        bool
@@ -79,7 +84,8 @@ func (l *Listing) Pages(quit <-chan struct{}) iter.Seq[*command.Call] {
 				yield(&command.Call{Request: asked, Reply: command.Reply{Status: command.Unavailable, Reason: unanswered.reason}})
 				return
 			}
-			l.asked, l.begun = slices.Delete(l.asked, 0, 1), true
+			l.asked[0] = nil
+			l.asked, l.askedBytes, l.begun = l.asked[1:], l.askedBytes-int(p.Commands[0].M), true
 			l.refuseChangedHolds(p)
 			refuseOversized(p)
 			more = p.Status == command.Done && p.Results[0].Code == command.OK && l.advance(p)
@@ -90,13 +96,13 @@ func (l *Listing) Pages(quit <-chan struct{}) iter.Seq[*command.Call] {
 
 // ask makes sure that the next page is on its way, and reads ahead.
 func (l *Listing) ask() {
-	free := l.MaxReplyBytes
-	for _, p := range l.asked {
-		free -= int(p.Commands[0].M)
+	free, window := l.MaxReplyBytes-l.askedBytes, l.window
+	if l.items > 0 {
+		window = min(window, maxWindow-1)
 	}
 	share := func() int {
-		even := free / max(l.window+1-len(l.asked), 1)
-		return min(max(even, 2*l.bytes, 2*itemGuessBytes), command.MaxItemBytes)
+		even := free / max(window+1-len(l.asked), 1)
+		return min(max(even, 2*l.bytes, leastPageBytes), command.MaxItemBytes)
 	}
 	start := func(at int, key, end string) {
 		replyBytes := max(min(share(), free), 1)
@@ -109,14 +115,14 @@ func (l *Listing) ask() {
 		p.Impatient = l.Impatient
 		p.WaitOnOverload = l.begun // or a listing of many pages would never get through an overload
 		p.ticket = l.Source.Start(&p.Call, l.Timeout)
-		l.asked, free = slices.Insert(l.asked, at, p), free-replyBytes
+		l.asked, l.askedBytes, free = slices.Insert(l.asked, at, p), l.askedBytes+replyBytes, free-replyBytes
 	}
 	if len(l.asked) == 0 {
 		start(0, l.Key, pageEnd(l.Source, l.Key, &l.Command))
 	} else if next := l.asked[0].Key; next != l.Key { // the last page met a split, or was as long as a page can be
 		start(0, l.Key, next)
 	}
-	for len(l.asked) <= l.window && int64(len(l.asked)*l.items) < l.Command.N && share() <= free {
+	for len(l.asked) <= window && int64(len(l.asked)*l.items) < l.Command.N && share() <= free {
 		key := l.asked[len(l.asked)-1].Commands[0].End
 		if key == l.Command.End {
 			return
@@ -162,7 +168,7 @@ func (l *Listing) advance(p *page) bool {
 		l.drop()
 	case !res.More && end != c.End:
 		res.More, next.Key, next.After = true, end, 0
-		l.window = min(l.window+widening, maxWindow-1)
+		l.window = min(l.window+widening, maxEmptyWindow-1)
 	}
 	c.N -= int64(len(res.Items))
 	if res.Value = next.Key; c.Op.ReadsHistory() {
@@ -218,15 +224,24 @@ func (l *Listing) drop() {
 	for _, p := range l.asked {
 		l.Source.Cancel(p.ticket)
 	}
-	l.asked, l.window = nil, 0
+	l.asked, l.askedBytes, l.window = nil, 0, 0
 }
 
 // FirstReplyBytes returns the reply size limit, from least to most, with which to try a listing first. One over many ranges
 // needs some for each, if it is to read them at once.
 func FirstReplyBytes(s Source, key string, c *command.Command, least, most int) int {
-	most, replyBytes := min(most, int(min(c.N, int64(most)))*itemGuessBytes), least
-	for key = pageEnd(s, key, c); key != c.End && replyBytes < min(most, maxWindow*rangeGuessBytes); key = pageEnd(s, key, c) {
-		replyBytes = min(replyBytes+rangeGuessBytes, most)
+	forItems, forEmptyRanges := min(most, int(min(c.N, int64(most)))*itemGuessBytes), 0
+	if c.Op.Sweeps() || c.Op == command.CartScan { // these often pass thousands of ranges for a few items
+		forEmptyRanges = min(most, maxEmptyWindow*emptyRangeGuessBytes)
+	}
+	forItems = min(forItems, maxWindow*rangeGuessBytes)
+	replyBytes := least
+	for key = pageEnd(s, key, c); key != c.End && replyBytes < max(forItems, forEmptyRanges); key = pageEnd(s, key, c) {
+		if replyBytes < forItems {
+			replyBytes = min(replyBytes+rangeGuessBytes, forItems)
+		} else {
+			replyBytes = min(replyBytes+emptyRangeGuessBytes, forEmptyRanges)
+		}
 	}
 	return replyBytes
 }
@@ -244,7 +259,7 @@ func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reac
 	var newest int64 // see command.ArchiveSweep
 	answered := false
 	for p := range l.Pages(quit) {
-		if p.Status != command.Done && answered && mayStopShort(&c.Commands[0]) {
+		if p.Status != command.Done && answered && MayStopShort(&c.Commands[0]) {
 			break
 		}
 		c.Reply, reached, answered = p.Reply, p.Key, true
@@ -267,9 +282,9 @@ func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reac
 	return reached
 }
 
-// mayStopShort reports whether the pages that came before a failure are an answer to c. They are for a sweep, whose
+// MayStopShort reports whether the pages that came before a failure are an answer to c. They are for a sweep, whose
 // reader thus makes progress however long the whole would take. But a reader's first sweep must reach every range.
-func mayStopShort(c *command.Command) bool {
+func MayStopShort(c *command.Command) bool {
 	s, _ := command.DecodeSweep(c.Value)
 	return c.Op.Sweeps() && s.From != 0
 }

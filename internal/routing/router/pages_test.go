@@ -119,6 +119,19 @@ func TestAScanReadsSmallRangesAtOnce(t *testing.T) {
 	}
 }
 
+func TestAScanOfThousandsOfEmptyRangesTakesFewRoundTrips(t *testing.T) {
+	r := new(ranges)
+	for i := range 3000 {
+		r.ends = append(r.ends, fmt.Sprintf("%04d", i))
+	}
+	r.known = r.ends
+	const limit = 10
+	replyBytes := router.FirstReplyBytes(r, "", &command.Command{Op: command.CartScan, N: limit}, 4<<10, 32<<20)
+	if _, trips := r.gather(t, "", limit, replyBytes); trips > 8 || r.peak > replyBytes {
+		t.Errorf("it took %d round trips, and %d of %d bytes at once", trips, r.peak, replyBytes)
+	}
+}
+
 func TestAScanNeitherReadsNorWaitsFarBeyondItsLimit(t *testing.T) {
 	r := new(ranges)
 	for range 300 {

@@ -112,11 +112,26 @@ func (a callAccess) awaitLeader(ctx context.Context, c *command.Call, key string
 	return err == nil
 }
 
+// untilSweepStops returns a context that ends a read of the feed while its caller still waits, and within the time that
+// a node has for any command. Its cursor then moves as far as it has come, however long the whole sweep would take.
+func untilSweepStops(ctx context.Context, cmd *command.Command) (context.Context, context.CancelFunc) {
+	if !router.MayStopShort(cmd) {
+		return ctx, func() {}
+	}
+	limit := router.DefaultTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		limit = min(limit, time.Until(deadline))
+	}
+	return context.WithTimeout(ctx, limit*3/4)
+}
+
 // route also returns the key that it came to, which for a scan may lie in a later range.
 func (a callAccess) route(ctx context.Context, c *command.Call) (_ command.Result, key string, _ error) {
 	key = c.Key
 	if cmd := &c.Commands[0]; cmd.Op.Lists() {
-		key = router.Gather(a.Router, c, int(cmd.M), ctx.Done())
+		gathering, cancel := untilSweepStops(ctx, cmd)
+		defer cancel()
+		key = router.Gather(a.Router, c, int(cmd.M), gathering.Done())
 		if ctx.Err() != nil {
 			return command.Result{}, key, status.FromContextError(ctx.Err()).Err()
 		}

@@ -38,11 +38,12 @@ func (c *conn) wasSentTooLongAgo(t *task) bool {
 func (p *pipeline) appendReply(out []byte, t *task) []byte {
 	before := len(out)
 	out = t.appendReply(out)
-	if !t.isWrite || !invitesRetry(out[before:]) || p.gate.Verdict(command.Unavailable, t.cameBy) != command.Stale {
+	mayBeStale := t.isWrite && (t.isFinal || invitesRetry(out[before:]))
+	if !mayBeStale || p.gate.Verdict(command.Unavailable, t.cameBy) != command.Stale {
 		return out
 	}
 	// STALE says that the write never applies afterwards. That cannot be said while the connection is still submitting
-	// an earlier write to the key, of which this one may be a repeat.
+	// a write to the key: this one, or one of which it may be a repeat.
 	inDoubt := p.hasUnknownWrite(t.refusedKey)
 	for i := range t.parts {
 		inDoubt = inDoubt || p.hasUnknownWrite(t.parts[i].key)

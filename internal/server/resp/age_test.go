@@ -45,12 +45,14 @@ func TestAnOldWriteIsNotStaleWhileACopyOfItMayYetApply(t *testing.T) {
 		s.heard.Hear(s.heard.Reading().WithWindow(ticks.MinWindow))
 		s.tick(0)
 		c := s.dial(t)
-		c.send("CART.RELEASE doubted", "CART.RELEASE doubted", "CART.RELEASE refused")
-		doubted, refused := next(t, held), next(t, held)
+		c.send("CART.RELEASE doubted", "CART.RELEASE doubted", "CART.RELEASE refused", "CART.RELEASE final")
+		doubted, refused, final := next(t, held), next(t, held), next(t, held)
 		time.Sleep(2 * ticks.MinWindow)
 		doubted.Finish(command.Unknown)
 		refused.Finish(command.Unavailable)
-		c.expect("-UNKNOWN", "-UNKNOWN", "-STALE")
+		final.Final = true
+		final.Finish(command.Unknown)
+		c.expect("-UNKNOWN", "-UNKNOWN", "-STALE", "-STALE")
 		next(t, held).Finish(command.Stale)
 	})
 }

@@ -50,6 +50,7 @@ type task struct {
 	timeline
 
 	isWrite        bool   // by its verb, even if it has been refused and has no parts
+	isFinal        bool   // some part has ended Unknown, but will not apply any more
 	refusedKey     string // the first key of such a write
 	changedSession bool   // so no refusal can stand for its reply
 	glances        bool   // its parts are in no keyQueue yet; see glance.go
@@ -381,7 +382,7 @@ func (p *pipeline) settle(q *keyQueue) {
 			q.inFlight = 0
 			break
 		}
-		q.head.task.spent = q.Spent
+		q.head.task.spent, q.head.task.isFinal = q.Spent, q.head.task.isFinal || q.Final
 		p.finish(q.head, q.StatusOf(q.head.slot), q.ReasonOf(q.head.slot))
 		q.head = q.head.next
 	}
@@ -390,7 +391,7 @@ func (p *pipeline) settle(q *keyQueue) {
 		p.finish(q.head, command.Unavailable, behindFailure)
 	}
 	switch {
-	case q.Status == command.Unknown && q.Writes():
+	case q.Status == command.Unknown && q.Writes() && !q.Final:
 		q.tail, q.unknownBytes = nil, partBytes+q.Size()
 		q.leaveSlabs()
 		p.unknownBytes += q.unknownBytes

@@ -135,10 +135,15 @@ func (k *Call) signal() {
 func (c *conn) verdict(m *method, cameBy gate.Arrival, err error) *status.Status {
 	s := statusOf(err)
 	refusesWrite := s.Code() == codes.Aborted && m != nil && m.command != nil && m.command.Writes()
-	if refusesWrite && c.Socket.Gate.Verdict(command.Unavailable, cameBy) == command.Stale {
+	if refusesWrite && c.isOld(cameBy) {
 		return statusOf(c.server.cfg.Stale)
 	}
 	return s
+}
+
+// isOld reports whether a write may have been here for the id window.
+func (c *conn) isOld(cameBy gate.Arrival) bool {
+	return c.Socket.Gate.Verdict(command.Unavailable, cameBy) == command.Stale
 }
 
 // Gate returns the gate of k's connection.

@@ -85,6 +85,9 @@ func (k *Call) replyToCommand() {
 		k.end(k.unprepared)
 		return
 	}
+	if k.routed.Final && k.conn.isOld(k.cameBy) {
+		k.routed.Status = command.Stale
+	}
 	reply, err := k.method.command.Reply(&k.routed)
 	if err == nil {
 		k.unsent, err = appendMessage(k.briefReply[:0], reply)
