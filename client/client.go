@@ -34,6 +34,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,8 +71,8 @@ type options struct {
 // Use it, and WithToken, if the nodes have certificates. It cost them nothing that could be measured: see journal/security.md.
 func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = config } }
 
-// WithToken presents a token to every node.
-func WithToken(token string) Option { return func(o *options) { o.token = token } }
+// WithToken presents a token to every node. Space around it, such as the end of a file's line, is ignored.
+func WithToken(token string) Option { return func(o *options) { o.token = strings.TrimSpace(token) } }
 
 // WithClusterID names the cluster, as `larch status` does. Addresses that belong to another are then passed over.
 // It is off since only the caller can know the id: use it wherever there is a second cluster. There is no gain to measure. See journal/identity.md.

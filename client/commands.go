@@ -103,7 +103,7 @@ func (c *Client) StockDelete(ctx context.Context, key, id string) error {
 }
 
 // StockStatus says what has become of an id or a hold on a key. It changes nothing, so after
-// StatusUnknown a command that is still on its way may yet apply.
+// StatusUnknown a command that is still on its way may yet apply. For a cart or an adjustment, ask CartGet.
 func (c *Client) StockStatus(ctx context.Context, key, id string) (Status, error) {
 	res, err := c.Do(ctx, StockStatus(key, id))
 	return res.Status, err

@@ -10,8 +10,9 @@
 its timeout once more, so that it usually hears that word. A refused write also stays `UNKNOWN` while its connection is still submitting an earlier one to its key.
 The packages no longer let `STALE` end a doubt, since it does not speak for a copy in another node.
 
-**Wrong guess.** That the router's own age would do. A write can wait out the window in its socket, lose its first copy on a link that is reset, and have its second refused for its stamp.
-That was `UNKNOWN` in our first draft, and an earlier review's script counted twice. The router now marks such an outcome `Final`, and the gate may reword it.
+**Wrong guess.** That the router's own age would do. A write can wait out the window in its socket, and then time out at a leader that has been deposed.
+That was `UNKNOWN` in our first draft, and an earlier review's script counted twice, in two runs of five. A mark on outcomes whose stamp had been refused did not help, since no range had spoken yet.
+So each port holds the reply to an old write in doubt for about a second, while it submits the write again.
 
 **Cost.** A write that is in doubt for a whole window, and whose range cannot be reached, now gets `UNKNOWN`. Its words say to retry only within the window.
 

@@ -50,7 +50,7 @@ func TestTLSAndTokens(t *testing.T) {
 		connect := func(address, caFile, token string) *driver {
 			return f.start(t, settings{Addresses: []string{address}, CAFile: caFile, Token: token})
 		}
-		d := connect(c.Resp, c.caFile, token)
+		d := connect(c.Resp, c.caFile, token+"\n") // as it is read from a file
 		d.expect(add, result(1))
 		d.expect(call("stock_add", "cup", 1, "d1"), failure("NOPERM"))
 

@@ -228,11 +228,8 @@ func (c Cause) String() string { return causeTexts[c] }
 
 // Reply is the answer to one copy of a request.
 type Reply struct {
-	Status Status
-	Cause  Cause
-	// Final, with Unknown, says that the write may have been applied, but that its range will take no copy any more.
-	// Only a router sets it, for its own caller.
-	Final   bool
+	Status  Status
+	Cause   Cause
 	Results []Result // if Done
 
 	Reason string               // optional words for a person; no program may go by them

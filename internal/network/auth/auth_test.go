@@ -117,3 +117,11 @@ func FuzzLogin(f *testing.F) {
 		}
 	})
 }
+
+func TestTheBearerSchemeIsReadInAnyCase(t *testing.T) {
+	for _, header := range []string{"Bearer larch.x", "bearer larch.x", "larch.x"} {
+		if token := BearerToken(header); token != "larch.x" {
+			t.Errorf("%q has the token %q", header, token)
+		}
+	}
+}

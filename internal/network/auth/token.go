@@ -130,6 +130,14 @@ func (g *Gate) checkToken(token string) (Session, error) {
 	return s, nil
 }
 
+// BearerToken returns the token in an Authorization header. HTTP ignores the case of its scheme.
+func BearerToken(header string) string {
+	if scheme, token, found := strings.Cut(header, " "); found && strings.EqualFold(scheme, "Bearer") {
+		return token
+	}
+	return header
+}
+
 // mayBeNew reports whether a token that the node does not know may have been made since it last heard the directory.
 func (g *Gate) mayBeNew(token string) bool {
 	return strings.HasPrefix(token, tokenPrefix) && g.MayLag != nil && g.MayLag()

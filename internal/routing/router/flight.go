@@ -113,7 +113,6 @@ type progress struct {
 	tries   int
 	retries int // after refusals
 	inDoubt bool
-	barred  bool // its range has said that no copy will apply
 	resumed bool // its time has run out once before, and its caller waits to hear that no copy can apply
 	// patience is the least that a copy is waited for. It grows with each that is overdue, so that slow work is not repeated ever faster.
 	patience time.Duration
@@ -462,7 +461,7 @@ func (r *Router) judgeStale(w *work, f *Flight, a *attempt) {
 		r.complete(w, f, outcome{status: command.Stale})
 		return
 	}
-	f.refusal, f.barred = heldUp, true
+	f.refusal = heldUp
 	f.refusal.reason = cmp.Or(a.Reason, heldUp.reason)
 	r.giveUp(w, f)
 }
@@ -589,7 +588,6 @@ func (r *Router) complete(w *work, f *Flight, end outcome) {
 	}
 	f.noteSpent(r.now(w), end)
 	w.finish(c, end)
-	c.Final = f.barred && end.status == command.Unknown
 
 	last := len(r.flights) - 1
 	r.flights[last].place = f.place

@@ -410,17 +410,6 @@ func TestAWriteThatWasInDoubtThroughAPauseOfTheWindowGetsItsRangesWord(t *testin
 	}
 }
 
-func TestAWriteInDoubtIsFinalOnlyOnceItsRangeHasRefusedItsStamp(t *testing.T) {
-	for last, final := range map[command.Status]bool{command.Stale: true, command.Unavailable: false} {
-		w := newWorld(router.Config{}, script(command.Unknown, last))
-		o := w.submit("a", command.Incr)
-		w.pass(2 * router.DefaultTimeout)
-		if o.want(t, command.Unknown); o.Final != final {
-			t.Errorf("after %v, Final is %v", last, o.Final)
-		}
-	}
-}
-
 func TestARemovedNodeDoesNotRetry(t *testing.T) {
 	w := newWorld(router.Config{Self: 4, Removed: func() bool { return true }}, script(command.Unavailable))
 	w.submit("a", command.Incr).want(t, command.Unavailable)

@@ -14,7 +14,7 @@ func TestAReadOfTheFeedThatCannotFinishItsSweepStillMovesItsCursor(t *testing.T)
 		sweep.Key, sweep.After = "k", sweep.After+1
 		answer(c, command.Result{More: true, Value: sweep.Encode()})
 	})
-	first := command.Cursor{Sweep: command.Sweep{From: 1, To: 1 << 60}}.String()
+	first := command.Cursor{Sweep: command.Sweep{From: 1, To: 1 << 40}}.String()
 	read := &larchpb.FeedCrossingsRequest{Cursor: first}
 	if out, err := serve(t, node, nil).FeedCrossings(t.Context(), read); err != nil || out.GetCursor() == first {
 		t.Errorf("the read gave %v, %v", out, err)

@@ -249,7 +249,7 @@ func (s *security) guardHTTP(next http.Handler) http.Handler {
 		}
 		_, token, basic := r.BasicAuth()
 		if !basic {
-			token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+			token = auth.BearerToken(r.Header.Get("Authorization"))
 		}
 		session, grant, err := s.login(r.TLS, token)
 		if err == nil {

@@ -33,25 +33,49 @@ func (c *conn) wasSentTooLongAgo(t *task) bool {
 	return c.sentAt != 0 && !c.server.node.Load().Ticks().Covers(c.sentAt, t.stamp)
 }
 
-// appendReply appends the reply to a task. Every reply passes through here, so no refusal escapes the gate's verdict: none
-// invites the retry of a write that has been here for so long that an earlier copy of it may have been forgotten.
+// appendReply appends the reply to a task. Every reply passes through here, so no refusal escapes the gate's verdict:
+// none invites the retry of a write that has been here for so long that an earlier copy may have been forgotten.
+//
+// STALE says that the write never applies afterwards. That cannot be said while the connection is still submitting a
+// write to its key, be that this one or one of which it may be a repeat. The reply is then UNKNOWN.
 func (p *pipeline) appendReply(out []byte, t *task) []byte {
 	before := len(out)
 	out = t.appendReply(out)
-	mayBeStale := t.isWrite && (t.isFinal || invitesRetry(out[before:]))
-	if !mayBeStale || p.gate.Verdict(command.Unavailable, t.cameBy) != command.Stale {
+	unsettled := invitesRetry(out[before:]) || bytes.HasPrefix(out[before:], []byte("-UNKNOWN"))
+	switch {
+	case !unsettled || !p.isOldWrite(t):
 		return out
-	}
-	// STALE says that the write never applies afterwards. That cannot be said while the connection is still submitting
-	// a write to the key: this one, or one of which it may be a repeat.
-	inDoubt := p.hasUnknownWrite(t.refusedKey)
-	for i := range t.parts {
-		inDoubt = inDoubt || p.hasUnknownWrite(t.parts[i].key)
-	}
-	if inDoubt {
+	case p.mayYetApply(t):
 		return redcon.AppendError(out[:before], unknownOutcome)
 	}
 	return redcon.AppendError(out[:before], stale)
+}
+
+// awaitsSettling reports whether t's reply should wait. An old write that may yet apply has half a timeout more in
+// which to be settled, since its caller can no longer safely repeat it.
+func (p *pipeline) awaitsSettling(t *task) bool {
+	if p.unknownBytes == 0 || !p.isOldWrite(t) || !p.mayYetApply(t) {
+		return false
+	}
+	until := later(t.arrived, t.answered).Add(p.timeout / 2)
+	if !p.now.Before(until) {
+		return false
+	}
+	p.wakeBy(until)
+	return true
+}
+
+func (p *pipeline) isOldWrite(t *task) bool {
+	return t.isWrite && p.gate.Verdict(command.Unavailable, t.cameBy) == command.Stale
+}
+
+func (p *pipeline) mayYetApply(t *task) bool {
+	for i := range t.parts {
+		if p.hasUnknownWrite(t.parts[i].key) {
+			return true
+		}
+	}
+	return p.hasUnknownWrite(t.refusedKey)
 }
 
 func invitesRetry(reply []byte) bool { return bytes.HasPrefix(reply, []byte("-TRYAGAIN")) }

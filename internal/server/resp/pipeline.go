@@ -50,7 +50,6 @@ type task struct {
 	timeline
 
 	isWrite        bool   // by its verb, even if it has been refused and has no parts
-	isFinal        bool   // some part has ended Unknown, but will not apply any more
 	refusedKey     string // the first key of such a write
 	changedSession bool   // so no refusal can stand for its reply
 	glances        bool   // its parts are in no keyQueue yet; see glance.go
@@ -382,7 +381,7 @@ func (p *pipeline) settle(q *keyQueue) {
 			q.inFlight = 0
 			break
 		}
-		q.head.task.spent, q.head.task.isFinal = q.Spent, q.head.task.isFinal || q.Final
+		q.head.task.spent = q.Spent
 		p.finish(q.head, q.StatusOf(q.head.slot), q.ReasonOf(q.head.slot))
 		q.head = q.head.next
 	}
@@ -391,7 +390,7 @@ func (p *pipeline) settle(q *keyQueue) {
 		p.finish(q.head, command.Unavailable, behindFailure)
 	}
 	switch {
-	case q.Status == command.Unknown && q.Writes() && !q.Final:
+	case q.Status == command.Unknown && q.Writes():
 		q.tail, q.unknownBytes = nil, partBytes+q.Size()
 		q.leaveSlabs()
 		p.unknownBytes += q.unknownBytes
@@ -501,7 +500,9 @@ func (p *pipeline) finish(part *part, status command.Status, reason string) {
 }
 
 // answerable reports whether the oldest task has its outcome.
-func (p *pipeline) answerable() bool { return p.head != nil && p.head.waiting == 0 }
+func (p *pipeline) answerable() bool {
+	return p.head != nil && p.head.waiting == 0 && !p.awaitsSettling(p.head)
+}
 
 // answer appends the reply to the oldest task, and moves the memory that the reply needs from the task to held.
 func (p *pipeline) answer(out []byte, held *replyMemory) []byte {

@@ -57,9 +57,10 @@ type Call struct {
 	cancel  context.CancelFunc // nil unless it has a goroutine
 	changed *sync.Cond         // nil unless that may wait for a request, or for a reply to leave
 
-	routed     command.Call // a Command's; whoever serves the call has it meanwhile
-	unprepared error        // why that was never submitted, if so
-	withdrawn  atomic.Bool  // the stream was closed meanwhile; this needs no lock
+	routed     command.Call      // a Command's; whoever serves the call has it meanwhile
+	unprepared error             // why that was never submitted, if so
+	submitter  command.Submitter // to which it went, unless it has gone again
+	withdrawn  atomic.Bool       // the stream was closed meanwhile; this needs no lock
 	oneCall    [1]*command.Call
 	oneCommand [1]command.Command
 	oneResult  [1]command.Result

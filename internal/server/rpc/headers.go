@@ -136,7 +136,7 @@ func (c *conn) begin(h *headerReader) {
 
 func (c *conn) admit(h *headerReader) (*Call, error) {
 	name := h.get(":path")
-	if err := c.judge(name, strings.TrimPrefix(h.get("authorization"), "Bearer ")); err != nil {
+	if err := c.judge(name, auth.BearerToken(h.get("authorization"))); err != nil {
 		return nil, err
 	}
 	m := c.server.methods[name]

@@ -235,6 +235,19 @@ func TestAnOldWriteIsStaleThoughItIsRefusedAtItsHeaders(t *testing.T) {
 	c.expect(fmt.Sprintf("1: status %d", codes.OutOfRange))
 }
 
+func TestAnOldWriteThatIsInDoubtIsSubmittedOnceMore(t *testing.T) {
+	s := serve(t, nil)
+	s.heard.Hear(s.heard.Reading().WithWindow(ticks.MinWindow))
+	c := s.dial(t)
+	c.call(echoCommand, "held")
+	call := s.nextHeld()
+	call.Commands = append(call.Commands, command.Command{Op: command.Incr})
+	time.Sleep(ticks.MinWindow)
+	call.Finish(command.Unknown)
+	s.nextHeld().Finish(command.Unknown)
+	c.expect("1: 11 bytes", "1: status 0") // this server's reply does not go by the status
+}
+
 func TestAStreamThatIsRefusedByItsVettingIsNotHandled(t *testing.T) {
 	refusal := status.Error(codes.Aborted, "no second node")
 	s := NewServer(Config{VetStream: func(context.Context, string) error { return refusal }})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -49,6 +50,7 @@ func (k *Call) route(request []byte, submit func(command.Submitter, []*command.C
 	if k.unprepared, k.oneCall[0] = err, call; err != nil {
 		k.conn.Inbox.PutRun(call)
 	} else {
+		k.submitter = to
 		submit(to, k.oneCall[:])
 	}
 }
@@ -66,6 +68,9 @@ func (c *conn) collect() {
 	answered := c.Inbox.Take(c.answered)
 	for _, call := range answered {
 		k := (*Call)(call.Caller.(*routedCall))
+		if k.goesAgain() {
+			continue
+		}
 		if k.unprepared == nil { // even if its caller has given up, which a slow command's often has
 			k.NoteIfSlow(call, 0, k.began, c.Now())
 		}
@@ -80,13 +85,26 @@ func (c *conn) collect() {
 	c.answered = reactor.Emptied(answered)
 }
 
+// settlingTime is how long an old write that is in doubt has in which to be settled.
+const settlingTime = time.Second
+
+// goesAgain submits an old write once more if it has ended Unknown, and reports whether it has. Its caller can no longer
+// safely repeat it, and only its range can give the answer, or say that no copy will apply.
+func (k *Call) goesAgain() bool {
+	to, call := k.submitter, &k.routed
+	if to == nil || k.closed || call.Status != command.Unknown || !call.Writes() || !k.conn.isOld(k.cameBy) {
+		return false
+	}
+	k.submitter, call.Timeout = nil, settlingTime
+	k.conn.Inbox.Expect(1)
+	to.Submit(k.oneCall[:])
+	return true
+}
+
 func (k *Call) replyToCommand() {
 	if k.unprepared != nil {
 		k.end(k.unprepared)
 		return
-	}
-	if k.routed.Final && k.conn.isOld(k.cameBy) {
-		k.routed.Status = command.Stale
 	}
 	reply, err := k.method.command.Reply(&k.routed)
 	if err == nil {

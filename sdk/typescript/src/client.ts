@@ -55,7 +55,8 @@ export class Client {
   constructor(addresses: string | readonly string[], options: ClientOptions = {}) {
     const {timeoutMs, tls, token, clusterId} = known(options, "timeoutMs", "tls", "token", "clusterId");
     this.#timeoutMs = checkedTimeout(timeoutMs ?? DEFAULT_TIMEOUT_MS);
-    this.#nodes = new Nodes(addresses, {tls, token}, clusterId);
+    // A token that was read from a file may have its line's end.
+    this.#nodes = new Nodes(addresses, {tls, token: token?.trim()}, clusterId);
   }
 
   readonly stockGet = this.#method(commands.stockGet);

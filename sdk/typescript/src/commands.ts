@@ -72,7 +72,10 @@ export function stockHolds(key: Name, options: {after?: Name; limit?: number} = 
   return new Command([...words, ...option("LIMIT", limit)], parseHolds);
 }
 
-/** Says what became of an id or a hold. Null means that it has not arrived, or has been forgotten. */
+/**
+ * Says what became of an id or a hold. Null means that it has not arrived, or has been forgotten.
+ * For a cart or an adjustment, ask `cartGet`.
+ */
 export function stockStatus(key: Name, id: Name): Command<Status | null> {
   return new Command(["STOCK.STATUS", name(key), name(id)], (reply: Status | null) => reply);
 }

@@ -99,6 +99,7 @@ class Nodes:
         self.closed = False
         self.surveyed = False
         self._cluster_id = None if cluster_id is None else int(cluster_id, 16)
+        token = token and token.strip()  # One that was read from a file may have its line's end.
         self._runtime, self._tls, self._token, self._max_connections = runtime, tls, token, max_connections
         # For a node that has answered nothing since, when the first cancelled attempt through it began.
         self._silent_since: dict[Address, float] = {}

@@ -70,7 +70,10 @@ def stock_holds(key: Name, *, after: Name | None = None, limit: int | None = Non
 
 
 def stock_status(key: Name, id: Name) -> Command[Status | None]:
-    """Says what became of an id or a hold. None means that it has not arrived, or has been forgotten."""
+    """Says what became of an id or a hold. None means that it has not arrived, or has been forgotten.
+
+    For a cart or an adjustment, ask `cart_get`.
+    """
     return Command([b"STOCK.STATUS", name(key), name(id)], lambda reply: reply and reply.decode())
 
 
