@@ -38,6 +38,7 @@ const (
 	isWithdrawn
 	hasPlan
 	askerSources
+	mayBeginAgain // from format 12
 )
 
 // The flags that follow the time of a doubt. Format 10 has only the first.
@@ -49,6 +50,7 @@ const (
 	mayLackVersion
 	lacksVersion
 	hasFirstDoubt
+	hasOwnSales // from format 12
 )
 
 func flagIf(condition bool, flag byte) byte {
@@ -64,9 +66,13 @@ func (r *Record) appendDoubt(b []byte) []byte {
 	}
 	d := r.Doubt
 	flags := hasRecovery | flagIf(r.Checking, isChecking) | flagIf(r.Lost, isLost) | flagIf(d.FirstAfter != 0, hasFirstDoubt) |
-		flagIf(r.MayLackVersion, mayLackVersion) | flagIf(r.LacksVersion, lacksVersion)
+		flagIf(r.MayLackVersion, mayLackVersion) | flagIf(r.LacksVersion, lacksVersion) |
+		flagIf(d.Own != "", hasOwnSales)
 	if b = wire.Uint(append(wire.Int(b, d.After), flags), d.Recovery); d.FirstAfter != 0 {
 		b = d.appendFirst(b)
+	}
+	if d.Own != "" {
+		b = wire.Bytes(b, d.Own)
 	}
 	return b
 }
@@ -87,6 +93,9 @@ func (r *Record) readDoubt(in *wire.Reader) {
 	}
 	if r.Doubt = (Doubt{After: after, Recovery: keyspace.Generation(in.Uint())}); flags&hasFirstDoubt != 0 {
 		r.Doubt.readFirst(in)
+	}
+	if flags&hasOwnSales != 0 {
+		r.Doubt.Own = OwnSales(in.Text())
 	}
 	r.MayLackVersion, r.LacksVersion = flags&mayLackVersion != 0, flags&lacksVersion != 0
 	r.Checking, r.Lost = flags&isChecking != 0, flags&isLost != 0
@@ -180,7 +189,8 @@ func (r *Record) appendPackedFields(b []byte) []byte {
 	parts := flagIf(r.SoldAt != 0, hasSoldAt) | flagIf(r.Tried != r.InForce, hasOtherTried) |
 		flagIf(r.Refusal != command.OK || r.Shortages != "", hasRefusal) |
 		flagIf(isOpen && (r.changing() || r.ChangeDeadline != 0), hasChange) | flagIf(isOpen && r.Withdrawn, isWithdrawn) |
-		flagIf(r.Plan != "", hasPlan) | flagIf(isOpen && r.Asker.Sources, askerSources)
+		flagIf(r.Plan != "", hasPlan) | flagIf(isOpen && r.Asker.Sources, askerSources) |
+		flagIf(r.Sourcing != "" || r.IsYielding(), mayBeginAgain)
 	if b = r.InForce.append(wire.Int(append(b, parts), r.Step)); isOpen {
 		b = wire.Int(b, r.Deadline.Milliseconds())
 	}
@@ -198,6 +208,9 @@ func (r *Record) appendPackedFields(b []byte) []byte {
 	}
 	if parts&hasPlan != 0 {
 		b = wire.Bytes(b, r.Plan)
+	}
+	if parts&mayBeginAgain != 0 {
+		b = wire.Bytes(wire.Bytes(b, r.Sourcing), r.Yield)
 	}
 	return b
 }
@@ -222,6 +235,9 @@ func (r *Record) readPackedFields(in *wire.Reader) {
 	}
 	if r.Asker.Sources = parts&askerSources != 0; parts&hasPlan != 0 {
 		r.Plan = in.Text()
+	}
+	if parts&mayBeginAgain != 0 {
+		r.Sourcing, r.Yield = in.Text(), in.Text()
 	}
 }
 
