@@ -278,6 +278,38 @@ func TestAValueThatIsLargerThanTheLastIsAskedForAgain(t *testing.T) {
 	}
 }
 
+// A node claims a read's whole reply size limit until it has answered, and a stream has room for only a few large ones.
+func TestReadsOfCartsAndOfTheFeedAskForLittleMemoryUntilTheyNeedMore(t *testing.T) {
+	const needed = 50_000
+	var limits []int64
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		if limits = append(limits, c.Commands[0].M); c.Commands[0].Fits(needed) {
+			answer(c, command.Result{Value: command.Sweep{From: 1}.Encode()})
+		} else {
+			answer(c, command.Result{More: true, N: needed, Value: command.Sweep{From: 1, To: 2}.Encode()})
+		}
+	})
+	c := f.dial(t)
+	for name, read := range map[string]func() error{
+		"a cart": func() error {
+			_, err := c.CartGet(t.Context(), "cart")
+			return err
+		},
+		"the feed": func() error {
+			_, _, err := c.FeedRead(t.Context(), command.Cursor{Sweep: command.Sweep{From: 1}}.String(), 0, 0)
+			return err
+		},
+	} {
+		check(t, read())
+		f.mu.Lock()
+		if limits[0] >= needed || limits[len(limits)-1] < needed {
+			t.Errorf("a read of %s had the limits %v", name, limits)
+		}
+		limits = nil
+		f.mu.Unlock()
+	}
+}
+
 func TestListingsTurnPages(t *testing.T) {
 	// Both listings hold "1" to "5", one to a page.
 	c := newFake(t, func(_ keyspace.NodeID, c *command.Call) {

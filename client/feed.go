@@ -102,6 +102,9 @@ func (c *Client) readEvents(
 	return to.String(), events, nil
 }
 
+// firstSweepBytes is the reply size limit with which a sweep of one range is first tried.
+const firstSweepBytes = 4 << 10
+
 func (c *Client) readFeed(
 	ctx context.Context, from command.Cursor, filter command.FeedFilter, limit int, wait time.Duration,
 ) (command.Result, command.Cursor, error) {
@@ -111,7 +114,15 @@ func (c *Client) readFeed(
 		if call.Deadline = deadline; deadline == 0 { // a context's time is for the wait, and too long for one page
 			call.Timeout = timeout
 		}
-		router.Gather(c.router, call, listingBytes, ctx.Done())
+		// A node claims memory for all that a page may bring. So a new sweep, which often finds little, is tried small.
+		replyBytes := listingBytes
+		if cursor.To == 0 {
+			replyBytes = router.FirstReplyBytes(c.router, call.Key, &call.Commands[0], firstSweepBytes, listingBytes)
+		}
+		router.Gather(c.router, call, replyBytes, ctx.Done())
+		if call.Status == command.Done && call.Results[0].Needs() > 0 && replyBytes < listingBytes {
+			router.Gather(c.router, call, listingBytes, ctx.Done())
+		}
 		if err := c.failure(call, ctx.Err()); err != nil {
 			return command.Result{}, err
 		}

@@ -59,7 +59,7 @@ type link struct {
 	arrivingBytes  atomic.Int64           // the size of the message that has begun to arrive, or zero
 	moved, crawled atomic.Uint64          // bytes, when it was last asked whether it crawls, and the times that it did
 
-	guess budget.Guess // of the size of the node's values
+	valueGuess, cartGuess budget.Guess // of the sizes of the node's values and carts
 }
 
 func newLink(c *Client, node keyspace.NodeID) *link {
@@ -72,12 +72,19 @@ func newLink(c *Client, node keyspace.NodeID) *link {
 
 func (s *link) submit(calls []*command.Call) {
 	for _, c := range calls {
-		if get := &c.Commands[0]; get.Op == command.Get {
-			get.M = int64(max(s.guess.ReplyBytes(), call.FreeReplyBytes))
+		if get := &c.Commands[0]; get.Op.GetsValue() {
+			get.M = int64(max(s.guessFor(get.Op).ReplyBytes(), call.FreeReplyBytes))
 		}
 	}
 	s.used.Add(1)
 	s.calls.Submit(calls)
+}
+
+func (s *link) guessFor(op command.Op) *budget.Guess {
+	if op == command.CartGet {
+		return &s.cartGuess
+	}
+	return &s.valueGuess
 }
 
 // run connects, and then reads replies until the stream breaks.
@@ -175,13 +182,13 @@ func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Cal
 // liesInMessage reports whether c's reply may have strings, which share the memory of the message that brought it.
 func liesInMessage(c *command.Call) bool { return c.Status != command.Done || c.Results[0].Size() > 0 }
 
-// askAgain repeats a Get whose value exceeded its reply size limit, and reports whether it has.
+// askAgain repeats a Get or a CartGet whose answer exceeded its reply size limit, and reports whether it has.
 func (s *link) askAgain(c *command.Call) bool {
-	if c.Status != command.Done || c.Commands[0].Op != command.Get {
+	if c.Status != command.Done || !c.Commands[0].Op.GetsValue() {
 		return false
 	}
 	needs := c.Results[0].Needs()
-	s.guess.Saw(max(len(c.Results[0].Value), needs))
+	s.guessFor(c.Commands[0].Op).Saw(max(c.Results[0].Size(), needs))
 	if needs > 0 {
 		c.Commands[0].M, c.Results = int64(needs), c.Results[:0]
 		s.calls.Submit([]*command.Call{c})
