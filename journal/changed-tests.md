@@ -700,3 +700,10 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Test | What changed | Why |
 |---|---|---|
 | `FuzzExportedKey`, and one row of `TestADoubtfulFileIsRefusedWithItsLineAndCause` | Under an export's header, a cell such as `'=1+1` is now read as the escaped key, and reported as tidied. It was refused. The row has a cell that no export writes. | **Looser.** The same bytes are [an export that a spreadsheet has saved](bugs/export-does-not-survive-spreadsheet.md). |
+| `TestAWriteThatWaitedForAShortenedWindowInvitesNoRetry` | An old `Unknown` must now stay `Unknown` at the gate, where it had to become `Stale`. | [That answer was wrong](bugs/stale-write-applies-later.md). The ports say `STALE` once the write is settled, and have tests of that. |
+| The story "stale" of `TestAnErrorSpeaksForEveryAttempt` | `STALE` after a doubt must now end as unknown. `STALE` with no doubt has a story of its own. | The same. |
+| `TestAWriteThatWaitedOutAPauseIsStaleThoughItIsReadWithAFreshOne` | The old bytes come in two segments, and not one. | The kernel now dates a lone segment, by a clock that the test cannot move. |
+| `TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale`, and its twin | They fill the socket, where they sent 32 KiB. | The node now asks whether it [was full](bugs/young-write-gets-stale.md). |
+| `TestAClientBeginsBesideDeadAndFrozenAddresses` | Its one live node lists the other two. | [A lone stranger is no longer believed](bugs/packages-believe-a-stranger.md). |
+| `TestInfoNamesTheClusterAndItsIDWindow` | It expects the tick too, and the window of the test's ticks. | The port now reads both from one place. |
+| The recorder's `early-stale` (P31) | **Stricter.** It excuses no command of a pipeline of up to 1 KiB, on a connection that has sent no longer one and has no TLS. | Such a pipeline is one segment. The other excuses are still true, and stay. |

@@ -63,6 +63,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [One bad page on each of two nodes stopped every range](two-bad-pages-stop-cluster.md)
 - [A learner that has crashed waits for the dead node that it is to replace](crashed-learner-delays-repair.md)
 - [In two more seeds the cluster does not settle](two-seeds-do-not-settle.md)
+- [A planned stop cut a pipeline whose sender had paused](stop-cuts-paused-pipeline.md)
 - [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
 - [After a brief clone, two nodes refuse each other for half a minute](brief-clone-divides-two-nodes.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
@@ -681,3 +682,24 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A recovered node was advised to start on an empty folder, though it had the only copy of some writes](advice-destroys-only-copy.md)
 - [With regions, `larch status` blamed the wrong side, and some refusals came late or misled](regions-mislead.md)
 - [A restore that was cancelled from elsewhere waited five minutes](cancelled-restore-waits.md)
+
+## Mended since 377cd68f
+
+- [A write that was answered `STALE` was applied afterwards](stale-write-applies-later.md)
+- [A release that had ended with `WrongTypeError` ended a hold afterwards](wrongtype-ends-doubt-too-soon.md)
+- [The packages applied a write twice after a sleep, a longer id window or a proxy's delay](packages-repeat-a-forgotten-write.md)
+- [The packages believed a lone node of another cluster](packages-believe-a-stranger.md)
+- [Calls of the packages outlasted their timeouts, or never got a long reply](calls-outlast-their-timeouts.md)
+- [With TLS, a forked Python worker could hang in its first call](forked-worker-hangs-with-tls.md)
+- [The packages stayed with a node that was cut off, and piled up on one after a roll](packages-stay-with-one-node.md)
+- [Python's idle feed readers starved checkout](feed-readers-starve-checkout.md)
+- [In an outage, the TypeScript package took its program's whole event loop](outage-saturates-node-event-loop.md)
+- [The Go client's `Snapshot` outlasted `Close` and its timeout](go-snapshot-outlasts-close.md)
+- [A planned stop failed the next call of a busy gRPC client](stop-drops-call-of-busy-grpc-client.md)
+- [A gRPC error that quoted a long binary key lost its code](grpc-error-outgrows-trailers.md)
+- [A removed node held each command for 2.5 s before refusing it](removed-node-stalls-its-clients.md)
+- [One made-up id in 64 could not be given back to the command line](made-up-id-looks-like-a-flag.md)
+- [With tokens, a woken node invited the retry of a write that it had held beyond the id window](woken-node-with-tokens-invites-double.md)
+- [A gRPC reader of crossings that had fallen behind never moved again](grpc-reader-never-catches-up.md)
+- [A feed of thousands of ranges could not be started across regions](feed-of-many-ranges-never-starts.md)
+- [The Go client's reads of carts and of the feed each claimed a megabyte](go-reads-claim-a-megabyte.md)

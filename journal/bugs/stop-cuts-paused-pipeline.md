@@ -1,5 +1,7 @@
 # A planned stop cut a pipeline whose sender had paused
 
+**Narrowed.**
+
 **Found by** reading, when [the port stopped awaiting a silence](../the-redis-port-stops-guessing.md).
 
 **How it shows.** The port closed a connection as soon as it owed no reply. A library that had paused in the middle of a pipeline then sent all of it again, and its plain writes applied twice.
@@ -10,4 +12,4 @@
 
 **What remains.** A longer pause looks exactly like the end of a pipeline. A client that never falls silent can still be cut. To withhold its replies would cause a silence, but would stall libraries that share one connection.
 
-**Test.** `TestAStoppingPortWaitsOutAPauseBetweenPlainWrites`.
+**Tests.** `TestAStoppingPortWaitsOutAPauseBetweenPlainWrites`. `TestAStoppingPortWaitsOutAnyPauseInAPipeline` is expected to fail.

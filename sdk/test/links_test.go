@@ -142,7 +142,8 @@ func TestManyWaitsForTheFeedHoldUpNoOtherCall(t *testing.T) {
 		defer all.Wait()
 		defer close(release)
 		for range readers {
-			all.Go(func() { d.do(request{Call: "feed_read", Args: []any{"cursor"}, Options: object{"wait_ms": 60_000}}) })
+			read := request{Call: "feed_read", Args: []any{"cursor"}, Options: object{"wait_ms": 60_000}}
+			all.Go(func() { d.do(read) })
 		}
 		eventually(t, func() error {
 			if n := waiting.Load(); n < readers {

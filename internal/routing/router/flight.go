@@ -474,7 +474,7 @@ func (r *Router) heldForWindow(w *work, f *Flight) bool {
 // outOfTime reports whether f's deadline has passed.
 //
 // A write that was in doubt while this process stood still for the id window first gets its timeout once more. Its
-// caller can no longer find out by repeating it, and only its range can give the answer, or say that no copy will apply.
+// caller can no longer find out by repeating it, and only its range can answer, or say that no copy will apply.
 func (r *Router) outOfTime(w *work, f *Flight) bool {
 	now := r.now(w)
 	if now < f.deadline {

@@ -26,7 +26,8 @@ func failure(s command.Status, reason string) error {
 	reason = shorten(cmp.Or(reason, s.String()))
 	switch s {
 	case command.Unknown:
-		return Report(codes.Unknown, "UNKNOWN", "it may have been applied; retry with the same id, within the id window ("+reason+")")
+		const advice = "it may have been applied; retry with the same id, within the id window"
+		return Report(codes.Unknown, "UNKNOWN", advice+" ("+reason+")")
 	case command.Stale:
 		return Report(codes.OutOfRange, "STALE", "it was held up for longer than the id window; do not retry")
 	case command.Invalid:

@@ -44,7 +44,8 @@ func TestAnErrorThatQuotesALongKeyKeepsItsCodeWithinTheUsualSizeOfTrailers(t *te
 	api := larchpb.NewLarchClient(dial(t, address, grpc.WithMaxHeaderListSize(8<<10)))
 	key := bytes.Repeat([]byte{0xfe}, command.MaxKeyBytes)
 	_, err := api.CartSource(t.Context(), &larchpb.CartSourceRequest{
-		Cart: []byte("cart"), Version: 1, TtlMs: 1000, Lines: []*larchpb.SourceLine{{Quantity: 1, Keys: [][]byte{key, key}}},
+		Cart: []byte("cart"), Version: 1, TtlMs: 1000,
+		Lines: []*larchpb.SourceLine{{Quantity: 1, Keys: [][]byte{key, key}}},
 	})
 	if s := status.Convert(err); s.Code() != codes.InvalidArgument || !strings.Contains(s.Message(), `\xfe`) {
 		t.Error(err)

@@ -36,7 +36,8 @@ func TestInfoHasEveryFigureThatRedisCliStatPrints(t *testing.T) {
 func TestInfoNamesTheClusterAndItsIDWindow(t *testing.T) {
 	c := serve(t, new(fake), Config{}).dial(t)
 	c.send("INFO server")
-	if info, want := c.reply(), "larch_cluster_id:c1a5\r\nlarch_id_window_ms:86400000\r\nlarch_tick:1\r\n"; !strings.Contains(info, want) {
+	const want = "larch_cluster_id:c1a5\r\nlarch_id_window_ms:86400000\r\nlarch_tick:1\r\n"
+	if info := c.reply(); !strings.Contains(info, want) {
 		t.Errorf("%q lacks %q", info, want)
 	}
 }
@@ -45,7 +46,8 @@ func TestInfoListsTheNodesOnlyOnRequest(t *testing.T) {
 	s := serve(t, new(fake), Config{})
 	c := s.dial(t)
 	c.send("INFO", "INFO server nodes")
-	if all, asked := c.reply(), c.reply(); strings.Contains(all, s.address) || !strings.Contains(asked, "nodes:"+s.address) {
+	all, asked := c.reply(), c.reply()
+	if strings.Contains(all, s.address) || !strings.Contains(asked, "nodes:"+s.address) {
 		t.Errorf("INFO gave %q, and then %q", all, asked)
 	}
 }

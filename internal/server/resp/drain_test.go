@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/slowclient"
@@ -80,6 +82,24 @@ func TestAStoppingPortWaitsOutAPauseBetweenPlainWrites(t *testing.T) {
 		}
 		c.expect("2", "3", "4", "closed")
 	})
+}
+
+// The port sees the same here as from a client whose pipeline has ended.
+func TestAStoppingPortWaitsOutAnyPauseInAPipeline(t *testing.T) {
+	t.Parallel()
+	var shown error
+	inVirtualTime(t, func(t *testing.T) {
+		s := serve(t, new(fake), Config{})
+		c := s.dial(t)
+		c.send("INCR n")
+		go s.Drain()
+		time.Sleep(2 * pipelinePause)
+		c.send("INCR m")
+		if c.expect("1"); c.reply() == "closed" {
+			shown = errors.New("the pipeline was cut, so its library sends the first INCR again")
+		}
+	})
+	knownissue.Expect(t, "stop-cuts-paused-pipeline", shown)
 }
 
 func TestAStoppingPortClosesIdleConnectionsWithoutWaitingForBusyOnes(t *testing.T) {

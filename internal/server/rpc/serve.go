@@ -88,8 +88,8 @@ func (c *conn) collect() {
 // settlingTime is how long an old write that is in doubt has in which to be settled.
 const settlingTime = time.Second
 
-// goesAgain submits an old write once more if it has ended Unknown, and reports whether it has. Its caller can no longer
-// safely repeat it, and only its range can give the answer, or say that no copy will apply.
+// goesAgain submits an old write once more if it has ended Unknown, and reports whether it has. Its caller can no
+// longer safely repeat it, and only its range can give the answer, or say that no copy will apply.
 func (k *Call) goesAgain() bool {
 	to, call := k.submitter, &k.routed
 	if to == nil || k.closed || call.Status != command.Unknown || !call.Writes() || !k.conn.isOld(k.cameBy) {
