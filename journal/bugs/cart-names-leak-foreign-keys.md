@@ -6,7 +6,7 @@
 
 **Cause.** A cart is [named after one of its keys](../naming-carts.md).
 
-**Fix.** A reader whose prefix does not cover a name that ends in a hold is shown only that hold, whichever client made the cart. A hold that the client makes up has only what the keys have in common, and a digest. One that the last release's client made up still shows a key.
+**Fix.** A reader whose prefix does not cover a name that ends in a hold is shown only that hold, whichever client made the cart. A hold that the client makes up has only what the keys have in common, and a digest. One that the client of d5ea168d made up was a key, `#cart=` and a random id. Such a reader is now shown only the last two (`TestACartThatWasNamedAfterAForeignKeyIsShownWithoutIt`).
 
 **What failed.** Naming every cart by a digest [parted the clients of two releases](go-upgrade-renames-carts.md).
 

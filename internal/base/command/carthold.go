@@ -36,13 +36,19 @@ func HoldInName(hold string) string {
 	return hex.EncodeToString(digest[:])
 }
 
-// ShownName returns the name by which a reader of the keys under a prefix knows a cart. That API named a cart
-// after any one of its keys, so one whose name ends in a hold and lies outside the prefix goes by that hold alone.
+// madeUpMark comes before the random end of a name that that API made up, for a caller who gave no hold.
+const madeUpMark = "#cart="
+
+// ShownName returns the name by which a reader of the keys under a prefix knows a cart. That API named a cart after
+// any one of its keys. So one that lies outside the prefix goes by the hold, or the random part, that ends its name.
 func ShownName(cart, prefix string) string {
-	if hold := HoldOf(cart); hold != "" && !strings.HasPrefix(cart, prefix) {
+	if strings.HasPrefix(cart, prefix) {
+		return cart
+	}
+	if hold := HoldOf(cart); hold != "" {
 		return hold
 	}
-	return cart
+	return cart[max(strings.LastIndex(cart, madeUpMark), 0):]
 }
 
 // ShowsCarts reports whether the op is a read of keys whose answer can name carts. It has its caller's prefix in Expect.
