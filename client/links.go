@@ -17,6 +17,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/network/names"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/routing/seeds"
 	"github.com/larchkv/larch/internal/routing/stream"
@@ -126,7 +127,7 @@ func (l *links) close() {
 
 // connectStream returns a connection that is ready for a stream.Hello, and is closed when ctx ends, and its outlet.
 func (c *Client) connectStream(ctx context.Context, addr string) (net.Conn, *outlet, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", c.addressMap(addr))
+	socket, err := names.Dial(ctx, c.addressMap(addr))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -154,7 +155,9 @@ func (c *Client) connect(addr string) (*grpc.ClientConn, error) {
 	}
 	given, dialled := seeds.Split(addr)
 	dial := func(ctx context.Context, _ string) (net.Conn, error) {
-		socket, err := (&net.Dialer{Timeout: pageTimeout}).DialContext(ctx, "tcp", c.addressMap(dialled))
+		ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+		defer cancel()
+		socket, err := names.Dial(ctx, c.addressMap(dialled))
 		if err != nil {
 			return nil, err
 		}

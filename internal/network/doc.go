@@ -5,6 +5,7 @@
 //   - liveness tells which peers are live, slow or down, and watchdog which connections are stuck.
 //   - pace sets the period of a busy node's rounds, in which poller finds the sockets that are ready.
 //   - gate stamps what Redis and gRPC clients send with a tick from before it came.
+//   - names looks hosts up and dials them, around a name server that is silent.
 //
 // Messages may be lost or late. No answer depends on their timing, nor on whether a peer is rightly thought to be down.
 //

@@ -703,3 +703,4 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A gRPC reader of crossings that had fallen behind never moved again](grpc-reader-never-catches-up.md)
 - [A feed of thousands of ranges could not be started across regions](feed-of-many-ranges-never-starts.md)
 - [The Go client's reads of carts and of the feed each claimed a megabyte](go-reads-claim-a-megabyte.md)
+- [One silent name server locked clients out, and made a planned reboot stop the cluster](dead-name-server.md)

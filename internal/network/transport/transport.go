@@ -28,6 +28,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/certs"
+	"github.com/larchkv/larch/internal/network/names"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/network/watchdog"
@@ -99,9 +100,7 @@ func New(cfg Config) *Network {
 		cfg.Join = sched.Task.Run
 	}
 	if cfg.Dial == nil {
-		cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		cfg.Dial = names.Dial
 	}
 	n := &Network{
 		cfg: cfg, tls: certs.NewServer(maxWaitingHandshakes), watchdog: watchdog.NewOnNode(watchPeriod),

@@ -8,12 +8,14 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/larchkv/larch/internal/network/names"
 )
 
 const lookupTimeout = 5 * time.Second
 
 // LookupHost resolves names. Only tests replace it.
-var LookupHost = net.DefaultResolver.LookupHost
+var LookupHost = names.LookupHost
 
 // Expand replaces each name that has several hosts with a seed for each, in random order: see Split. A name may stand for
 // a whole cluster, and one host that is drawn from it says nothing of the others. It may be dead, a stranger, or the asker itself.
@@ -67,6 +69,6 @@ func Split(seed string) (given, dialled string) {
 func Dialler(seed string) func(context.Context, string) (net.Conn, error) {
 	_, addr := Split(seed)
 	return func(ctx context.Context, _ string) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return names.Dial(ctx, addr)
 	}
 }

@@ -1,0 +1,22 @@
+# One silent name server locked clients out, and made a planned reboot stop the cluster
+
+**Found by** an independent review of what Larch assumes of its surroundings.
+
+**How it showed.** With the first of two name servers silent, no verb, Go client or new node reached a healthy cluster. A node that rebooted then could not leave its mark with a keeper, and two nodes of three served nothing.
+
+**Cause.** A resolver waits 5 s for its first server. Each of those callers gave up sooner, and its retry began with the same server.
+
+**Fix.** All of them look names up through package `names`. After 150 ms it begins a second lookup that skips the first server, and after 300 ms a third. The first success wins.
+A later server's word that there is no such name stands only after another second, since it may be a public one that lacks the shop's names.
+
+| Not chosen | Why |
+|---|---|
+| Remember addresses | A verb is a new process, and has nothing to remember. A remembered address can also have passed to another machine. |
+| Longer timeouts | Every connection would take 5 s, and a dead node would be noticed later. |
+| Ask all servers at once | It would treble the queries of a healthy cluster, and ignore the order that its operator gave. |
+
+**Cost.** A connection by name takes two lookups, since the dialer repeats the one that won. While a server is silent, each takes 150 ms longer.
+
+**Not covered.** The S3 client, and the Python and TypeScript packages, use their system's resolver as it is.
+
+**Tests.** `TestASilentNameServerDelaysALookupOnlyBriefly` and `TestAResolverSkipsTheSameServersInEveryQuery`.
