@@ -6,6 +6,10 @@
 
 **Fix.** While its pages are empty it asks up to 2,048. A sweep and a listing of carts claim 512 bytes for each of those ranges, whatever their limit.
 
+On three cores for all three nodes, a start then took 1.7 to 2.0 s, and the latest event 4.5 s. A sweep now also widens 64-fold, and not 8-fold, with each round trip of empty pages. That gave 1.3 to 1.5 s, and 3.5 s. Each is one run.
+
+**What remains.** Events of so many distant ranges are still later than the two seconds that the manual gives.
+
 **Cost.** Such a reader claims up to 1 MiB while it polls, and its reads come in larger bursts.
 
 **Test.** `TestAScanOfThousandsOfEmptyRangesTakesFewRoundTrips`.

@@ -15,6 +15,8 @@ const (
 	// While its pages are empty, as most are in a sweep of the feed, they cost little and it goes up to maxEmptyWindow.
 	widening                  = 7
 	maxWindow, maxEmptyWindow = 256, 2048
+	// emptySweepWidening is for those of a sweep, each round trip of which makes every event later.
+	emptySweepWidening = 63
 	// leastPageBytes is the smallest reply size limit with which a page is read ahead.
 	leastPageBytes = 2 * itemGuessBytes
 
@@ -168,7 +170,11 @@ func (l *Listing) advance(p *page) bool {
 		l.drop()
 	case !res.More && end != c.End:
 		res.More, next.Key, next.After = true, end, 0
-		l.window = min(l.window+widening, maxEmptyWindow-1)
+		more := widening
+		if c.Op.Sweeps() && l.items == 0 {
+			more = emptySweepWidening
+		}
+		l.window = min(l.window+more, maxEmptyWindow-1)
 	}
 	c.N -= int64(len(res.Items))
 	if res.Value = next.Key; c.Op.ReadsHistory() {
