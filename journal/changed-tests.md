@@ -710,3 +710,15 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | The placement tests' helper `under` | Its range ends with its rule's prefix. It ran to the end of the keys, which may no longer be confined. | No assertion changed. |
 | `TestARangeDoesNotWaitForAHomeThatIsDraining` | It compares with `errors.Is`, since the obstacle now names a node. | As strict |
 | `TestTheLastNodeOfARegionIsNotSpared…`, `TestANodeOfALostRegionIsNotDrained…` | They ask `CheckLeaving`, which replaced the functions that they asked. | No expectation changed. |
+
+## With final answers that are final
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestAWriteThatWaitedForAShortenedWindowInvitesNoRetry` | An old `Unknown` must now stay `Unknown` at the gate, where it had to become `Stale`. | [That answer was wrong](bugs/stale-write-applies-later.md). The ports say `STALE` once the write is settled, and have tests of that. |
+| The story "stale" of `TestAnErrorSpeaksForEveryAttempt` | `STALE` after a doubt must now end as unknown. `STALE` with no doubt has a story of its own. | The same. |
+| `TestAWriteThatWaitedOutAPauseIsStaleThoughItIsReadWithAFreshOne` | The old bytes come in two segments, and not one. | The kernel now dates a lone segment, by a clock that the test cannot move. |
+| `TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale`, and its twin | They fill the socket, where they sent 32 KiB. | The node now asks whether it [was full](bugs/young-write-gets-stale.md). |
+| `TestAClientBeginsBesideDeadAndFrozenAddresses` | Its one live node lists the other two. | [A lone stranger is no longer believed](bugs/packages-believe-a-stranger.md). |
+| `TestInfoNamesTheClusterAndItsIDWindow` | It expects the tick too, and the window of the test's ticks. | The port now reads both from one place. |
+| The recorder's `early-stale` (P31) | **Stricter.** It excuses no command of a pipeline of up to 1 KiB, on a connection that has sent no longer one and has no TLS. | Such a pipeline is one segment. The other excuses are still true, and stay. |

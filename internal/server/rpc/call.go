@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
@@ -55,9 +57,10 @@ type Call struct {
 	cancel  context.CancelFunc // nil unless it has a goroutine
 	changed *sync.Cond         // nil unless that may wait for a request, or for a reply to leave
 
-	routed     command.Call // a Command's; whoever serves the call has it meanwhile
-	unprepared error        // why that was never submitted, if so
-	withdrawn  atomic.Bool  // the stream was closed meanwhile; this needs no lock
+	routed     command.Call      // a Command's; whoever serves the call has it meanwhile
+	unprepared error             // why that was never submitted, if so
+	submitter  command.Submitter // to which it went, unless it has gone again
+	withdrawn  atomic.Bool       // the stream was closed meanwhile; this needs no lock
 	oneCall    [1]*command.Call
 	oneCommand [1]command.Command
 	oneResult  [1]command.Result
@@ -128,9 +131,20 @@ func (k *Call) signal() {
 	}
 }
 
-// Verdict is gate.Gate's, for a call that writes.
-func (k *Call) Verdict(status command.Status) command.Status {
-	return k.Gate().Verdict(status, k.cameBy)
+// verdict returns the status with which to end a call of a method, which may be nil. Every status passes through here,
+// so no refusal escapes the gate's verdict. The code Aborted is the one that invites a retry.
+func (c *conn) verdict(m *method, cameBy gate.Arrival, err error) *status.Status {
+	s := statusOf(err)
+	refusesWrite := s.Code() == codes.Aborted && m != nil && m.command != nil && m.command.Writes()
+	if refusesWrite && c.isOld(cameBy) {
+		return statusOf(c.server.cfg.Stale)
+	}
+	return s
+}
+
+// isOld reports whether a write may have been here for the id window.
+func (c *conn) isOld(cameBy gate.Arrival) bool {
+	return c.Socket.Gate.Verdict(command.Unavailable, cameBy) == command.Stale
 }
 
 // Gate returns the gate of k's connection.
