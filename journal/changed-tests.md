@@ -722,3 +722,10 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | `TestAClientBeginsBesideDeadAndFrozenAddresses` | Its one live node lists the other two. | [A lone stranger is no longer believed](bugs/packages-believe-a-stranger.md). |
 | `TestInfoNamesTheClusterAndItsIDWindow` | It expects the tick too, and the window of the test's ticks. | The port now reads both from one place. |
 | The recorder's `early-stale` (P31) | **Stricter.** It excuses no command of a pipeline of up to 1 KiB, on a connection that has sent no longer one and has no TLS. | Such a pipeline is one segment. The other excuses are still true, and stay. |
+| Test | What changed | Why |
+|---|---|---|
+| Scenarios `recover-completes-a-sale`, `recover-mends-late`, `recover-sells-once`, `recover-names-a-half-made-sale`, `recover-across-a-split` | They await the cluster's own mend and show its report, where they ran the operator's. Every count is as before. A lost cart that only its keys know of is listed once, by those keys. | The cluster now mends by itself. |
+| Scenario `recover-mends-after-a-recount` | A stock-take before the mend is refused, and is made afterwards. | It was accepted, and the mend then guessed from the history. |
+| Scenario `merge-waits-for-mend` | The refusal's words. | Any range now waits for the mend. |
+| `TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended`, now `TestAClusterMendsItsCartsThoughLarchRecoverIsInterrupted` | The sale must be made with no second run. It no longer waits to see the problem, which may last under a second. | Likewise. |
+| `check.Carts` and its test | A recovery may lose only a cart whose change was under way, or in format 11 one that has sold. It could lose any open cart. A commit that was refused may keep its answer once the cart is sold. | Stricter in the first, as the manual is. The second is the manual's rule for repeats. |

@@ -723,3 +723,11 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A feed of thousands of ranges could not be started across regions](feed-of-many-ranges-never-starts.md)
 - [The Go client's reads of carts and of the feed each claimed a megabyte](go-reads-claim-a-megabyte.md)
 - [One silent name server locked clients out, and made a planned reboot stop the cluster](dead-name-server.md)
+- [A recovery from a leader that had been cut off sold a cart twice, or hid half a sale](forked-survivor-sells-twice.md)
+- [A recovery from a leader that had slept applied a transfer twice, or lost a sale unsaid](woken-survivor-dates-gap-late.md)
+- [An interrupted `larch recover` lost sales, and let wrong counts out](interrupted-mend-loses-sales.md)
+- [A third recovery ended a cart that had lost nothing](third-recovery-ends-sound-cart.md)
+- [`larch verify` listed carts as lost that had never existed](verify-lists-unknown-carts.md)
+- [Two carts that wanted the same last units were both refused](rival-carts-are-all-refused.md)
+- [An ended cart showed a version that had never been granted](ended-cart-shows-ungranted-version.md)
+- [The repeat of a refused commit was a `CONFLICT` once another had sold the cart](refused-commit-repeats-as-conflict.md)
