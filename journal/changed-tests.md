@@ -722,6 +722,9 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | `TestAClientBeginsBesideDeadAndFrozenAddresses` | Its one live node lists the other two. | [A lone stranger is no longer believed](bugs/packages-believe-a-stranger.md). |
 | `TestInfoNamesTheClusterAndItsIDWindow` | It expects the tick too, and the window of the test's ticks. | The port now reads both from one place. |
 | The recorder's `early-stale` (P31) | **Stricter.** It excuses no command of a pipeline of up to 1 KiB, on a connection that has sent no longer one and has no TLS. | Such a pipeline is one segment. The other excuses are still true, and stay. |
+
+## With the cluster's own mend
+
 | Test | What changed | Why |
 |---|---|---|
 | Scenarios `recover-completes-a-sale`, `recover-mends-late`, `recover-sells-once`, `recover-names-a-half-made-sale`, `recover-across-a-split` | They await the cluster's own mend and show its report, where they ran the operator's. Every count is as before. A lost cart that only its keys know of is listed once, by those keys. | The cluster now mends by itself. |
@@ -729,3 +732,10 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Scenario `merge-waits-for-mend` | The refusal's words. | Any range now waits for the mend. |
 | `TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended`, now `TestAClusterMendsItsCartsThoughLarchRecoverIsInterrupted` | The sale must be made with no second run. It no longer waits to see the problem, which may last under a second. | Likewise. |
 | `check.Carts` and its test | A recovery may lose only a cart whose change was under way, or in format 11 one that has sold. It could lose any open cart. A commit that was refused may keep its answer once the cart is sold. | Stricter in the first, as the manual is. The second is the manual's rule for repeats. |
+
+## With format 12
+
+| Test | What changed | Why |
+|---|---|---|
+| Scenario `formats-are-skipped`, and the test of which Go clients a stream serves | Each moves up by one release. The scenario still begins in format 9, and so skips two formats. | A build speaks only with the one before it. |
+| The story of a guarded stock-take on a key with a shortfall, in `rules.TestStories` | The guard that passes is `on_hand` less the shortfall, and plain `on_hand` is a `MISMATCH`. | [The old guard missed a sale](bugs/stock-take-erases-till-sale.md). |

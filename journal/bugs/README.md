@@ -731,3 +731,9 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [Two carts that wanted the same last units were both refused](rival-carts-are-all-refused.md)
 - [An ended cart showed a version that had never been granted](ended-cart-shows-ungranted-version.md)
 - [The repeat of a refused commit was a `CONFLICT` once another had sold the cart](refused-commit-repeats-as-conflict.md)
+- [A guarded stock-take erased a till's sale](stock-take-erases-till-sale.md)
+- [A cart in one range was seen half done](cart-in-one-range-seen-half-done.md)
+- [A listing added up a hold and a cart's line that had one name](holds-listing-adds-up-two-holds.md)
+- [The ending of a long order stopped every backup, and the rebuilding of a node](long-order-stops-backups.md)
+- [A restore brought back ids that an idle range had forgotten](restore-revives-forgotten-id.md)
+- [A restore erased confirmed writes that came just before a crash](restore-erases-confirmed-writes.md)
