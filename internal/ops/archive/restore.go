@@ -23,9 +23,11 @@ import (
 )
 
 const (
-	// An image is in memory as a whole while it is restored. So restorers of them are at once, with at most
-	// restoringBytes in all, but for one that is larger by itself.
+	// An image is in memory as a whole while it is restored, with its changes. So restorers of them are at once, with at
+	// most restoringBytes in all, but for one that is larger by itself.
 	restorers, restoringBytes = 16, 1 << 30
+	// looseBytes is how much of one image's changes are added to its ranges before those are packed.
+	looseBytes = 4 << 20
 	// fetchers is how many parts of one image are read from the archive at once.
 	fetchers = 8
 )
@@ -218,7 +220,7 @@ func (m *Moment) Backup(ctx context.Context, progress func(restored, ranges int)
 		memory := semaphore.NewWeighted(restoringBytes)
 		for number, p := range m.pieces {
 			group.Go(func() error {
-				bytes := min(statedb.BytesOfOutline(p.outline), restoringBytes)
+				bytes := min(statedb.BytesOfOutline(p.outline)+m.changes.bins[number].bytes(), restoringBytes)
 				if err := memory.Acquire(going, bytes); err != nil {
 					return err
 				}
@@ -258,7 +260,14 @@ func (m *Moment) restorePiece(ctx context.Context, number int, install func(int,
 	for i := first; i < len(m.spans) && p.Covers(m.spans[i]); i++ {
 		ranges = append(ranges, rollforward.Begin(base, m.spans[i], m.logical))
 	}
+	unpackedBytes := 0
 	err = m.changes.read(number, func(item command.Item) error {
+		if unpackedBytes += len(item.Key) + len(item.Value); unpackedBytes > looseBytes {
+			unpackedBytes = 0
+			for _, r := range ranges {
+				r.Pack()
+			}
+		}
 		change, err := statedb.DecodeChange(item)
 		concerned, add := ranges, (*rollforward.Range).Add
 		if notice, _ := change.Notice(); notice.Forgotten == 0 { // readHistory has checked the notices
@@ -277,6 +286,7 @@ func (m *Moment) restorePiece(ctx context.Context, number int, install func(int,
 		if image, err = ranges[i].Finish(); err == nil {
 			err = install(first+i, image)
 		}
+		ranges[i] = nil // its changes need no memory any more
 	}
 	return err
 }

@@ -25,6 +25,15 @@ type bin struct {
 	buffer  []byte
 }
 
+// bytes returns the size of all the bin's changes.
+func (b *bin) bytes() int64 {
+	total := int64(len(b.buffer))
+	for _, e := range b.spilled {
+		total += e.size
+	}
+	return total
+}
+
 type extent struct{ offset, size int64 }
 
 func (s *spool) add(number int, item command.Item) error {

@@ -33,9 +33,8 @@ type Range struct {
 
 	overlay     statedb.Overlay
 	clock       time.Duration
-	rowBytes    map[string]int64 // of the rows that have changed
-	hasEmbedded bool             // some change has stored such a record
-	reuses      reuses           // nil unless the base is of a format that does not record what it forgets
+	hasEmbedded bool   // some change has stored such a record
+	reuses      reuses // nil unless the base is of a format that does not record what it forgets
 
 	latest      command.LogicalTime // of the changes that have been added, but for late notices
 	forgettings []forgetting
@@ -52,7 +51,7 @@ func Begin(base *statedb.Image, span keyspace.Span, to command.LogicalTime) *Ran
 	if base.Meta.Logical > to || !base.Meta.Range.Covers(span) {
 		panic(fmt.Sprintf("%v at time %d cannot give %v at time %d", base.Meta.Range, base.Meta.Logical, span, to))
 	}
-	r := &Range{base: base, span: span, to: to, clock: base.Meta.Clock, rowBytes: map[string]int64{}}
+	r := &Range{base: base, span: span, to: to, clock: base.Meta.Clock}
 	if base.Meta.Format < formats.V11 {
 		r.reuses = reuses{}
 	}
@@ -86,9 +85,7 @@ func (r *Range) add(item command.Item, isLate bool) error {
 	r.clock, r.latest = max(r.clock, change.Clock), max(r.latest, at)
 	var malformed error
 	err = change.Puts(func(t statedb.Tree, name, value []byte) {
-		if r.overlay.Put(t, name, value); t == statedb.Rows {
-			r.rowBytes[string(name)] = apply.RowSize(name, value)
-		}
+		r.overlay.Put(t, name, value)
 		if _, encoded := statedb.SplitTimestamp(value); t != statedb.Rows && statedb.IsCartName(name) {
 			r.hasEmbedded = r.hasEmbedded || carts.IsEmbedded(encoded)
 		}
@@ -96,6 +93,9 @@ func (r *Range) add(item command.Item, isLate bool) error {
 	})
 	return cmp.Or(err, malformed)
 }
+
+// Pack shrinks the changes that have been added since the last call to the size that their pairs have in a file.
+func (r *Range) Pack() { r.overlay.Pack() }
 
 // forgotten returns how far the range had forgotten its ids at the last change or notice that the restore keeps.
 func (r *Range) forgotten() time.Duration {
@@ -117,9 +117,12 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		return nil, err
 	}
 	image, old := r.base.With(r.span, &r.overlay), &r.base.Meta
-	var changedBytes int64
-	for _, bytes := range r.rowBytes {
-		changedBytes += bytes
+	var changedRows, changedBytes int64
+	err := r.overlay.Each(statedb.Rows, func(key, stored []byte) {
+		changedRows, changedBytes = changedRows+1, changedBytes+apply.RowSize(key, stored)
+	})
+	if err != nil {
+		return nil, err
 	}
 	// A merge may have turned the clock back within its Grain, which shows in no change.
 	forgotten := r.forgotten()
@@ -130,7 +133,7 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
 		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors, HasEmbedded: old.HasEmbedded || r.hasEmbedded,
-		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || len(r.rowBytes) > 0 || r.span != old.Range.Span,
+		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || changedRows > 0 || r.span != old.Range.Span,
 	}
 	if err := addHolds(image); err != nil {
 		return nil, err

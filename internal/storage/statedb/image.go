@@ -2,7 +2,6 @@ package statedb
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -137,30 +136,15 @@ func LoadImage(outline []byte, parts [][]byte) (*Image, error) {
 	return im, in.Err()
 }
 
-// An Overlay is pairs that are to replace some of an image's. The zero Overlay is empty.
-type Overlay struct{ pairs [trees]map[string]string }
-
-// Put sets a name's value, and copies both. An empty value deletes the name.
-func (o *Overlay) Put(t Tree, name, value []byte) {
-	if o.pairs[t] == nil {
-		o.pairs[t] = map[string]string{}
-	}
-	o.pairs[t][string(name)] = string(value)
-}
-
 // With returns the part of a loaded image that lies in a span, with an overlay as its newest runs.
 func (im *Image) With(span keyspace.Span, o *Overlay) *Image {
 	narrowed := *im.Meta.Range
 	narrowed.Span, narrowed.Automatic = span, narrowed.Automatic || span.Start != narrowed.Start
 	changed := &Image{Meta: im.Meta}
 	changed.Meta.Range = &narrowed
+	o.Pack()
 	for _, t := range imageTrees {
-		out := newOutput(t, false, int64(len(o.pairs[t])))
-		for _, name := range slices.Sorted(maps.Keys(o.pairs[t])) {
-			out.add(wire.ViewBytes(name), wire.ViewBytes(o.pairs[t][name]))
-		}
-		made, _ := out.finish() // it was not spilled, and so cannot fail
-		for _, l := range made {
+		for _, l := range o.packed[t] {
 			changed.runs = append(changed.runs, imageRun{layer: l, tree: t})
 		}
 	}

@@ -47,14 +47,20 @@ func deliver(t *testing.T, image *Image, to *Store) {
 	}))
 }
 
-// Half of a range goes to another store with an overlay. Overwrites and deletions lie in files, in memory and in that.
 func TestAnImageCarriesARangeToAnotherStore(t *testing.T) {
+	t.Run("whole", func(t *testing.T) { carryImage(t, keyspace.Span{}) })
+	t.Run("half", func(t *testing.T) { carryImage(t, keyspace.Span{Start: "k5"}) })
+}
+
+// carryImage takes some keys to another store with an overlay. Overwrites and deletions lie in files, in memory and in
+// that.
+func carryImage(t *testing.T, span keyspace.Span) {
 	newStore := func() *Store {
 		cfg := config(vfs.NewMem())
 		cfg.FileBytes = 4 << 10
 		return openWith(t, cfg)
 	}
-	from, to, d, half := newStore(), newStore(), describe(2, "", ""), keyspace.Span{Start: "k5"}
+	from, to, d := newStore(), newStore(), describe(2, "", "")
 	random, want := rand.New(rand.NewPCG(1, 2)), map[string]string{}
 	change := func(put func(Tree, []byte, []byte), times int) {
 		for range times {
@@ -64,7 +70,7 @@ func TestAnImageCarriesARangeToAnotherStore(t *testing.T) {
 			}
 			for tree, name := range [][]byte{Rows: []byte(key), IDs: Name(nil, key, "id")} {
 				put(Tree(tree), name, value)
-				if delete(want, string(name)); value != nil && half.Contains(key) {
+				if delete(want, string(name)); value != nil && span.Contains(key) {
 					want[string(name)] = string(value)
 				}
 			}
@@ -78,14 +84,17 @@ func TestAnImageCarriesARangeToAnotherStore(t *testing.T) {
 		must(t, r.Save(&meta))
 	}
 	var overlay Overlay
-	change(overlay.Put, 500)
-	deliver(t, reload(t, r.Image(meta)).With(half, &overlay), to)
+	for range 20 {
+		change(overlay.Put, 100)
+		overlay.Pack()
+	}
+	deliver(t, reload(t, r.Image(meta)).With(span, &overlay), to)
 
 	requireWanted := func() {
 		t.Helper()
 		got := map[string]string{}
 		for _, tree := range imageTrees {
-			must(t, to.Range(2).Scan(tree, tree.Bounds(half), func(name, value []byte) bool {
+			must(t, to.Range(2).Scan(tree, tree.Bounds(span), func(name, value []byte) bool {
 				got[string(name)] = string(value)
 				return true
 			}))
@@ -97,4 +106,62 @@ func TestAnImageCarriesARangeToAnotherStore(t *testing.T) {
 	requireWanted()
 	compactAll(t, to, toFiles)
 	requireWanted()
+}
+
+func TestTheRangesOfOneImageTogetherTakeLittleMoreThanItDoes(t *testing.T) {
+	from, d := openWith(t, config(vfs.NewMem())), describe(2, "", "")
+	r, meta := treesOf(t, from, d), Meta{Range: d}
+	const keys, ranges = 100_000, 50
+	for i := range keys {
+		r.Put(Rows, fmt.Appendf(nil, "k%06d", i), fmt.Append(nil, i*i))
+	}
+	meta.Applied.Index++
+	must(t, r.Save(&meta))
+	compactAll(t, from, Policy{QuotaBytes: math.MaxInt64, TreeBytes: 1})
+	captured := r.Image(meta)
+	defer captured.Close()
+	outline, count := captured.Outline()
+	parts := make([][]byte, count)
+	for i := range parts {
+		var err error
+		parts[i], err = captured.Part(i)
+		must(t, err)
+	}
+	image, err := LoadImage(outline, parts)
+	must(t, err)
+	var sentBytes int64
+	for first := 0; first < keys; first += keys / ranges {
+		span := keyspace.Span{Start: fmt.Sprintf("k%06d", first), End: fmt.Sprintf("k%06d", first+keys/ranges)}
+		must(t, image.With(span, &Overlay{}).Deliver(func(parcel []byte) error {
+			sentBytes += int64(len(parcel))
+			return nil
+		}))
+	}
+	if imageBytes := BytesOfOutline(outline); count < 2 || sentBytes > 2*imageBytes {
+		t.Errorf("an image of %d bytes in %d parts was sent as %d", imageBytes, count, sentBytes)
+	}
+}
+
+func TestAPackedOverlayKeepsLittleMoreThanTheLastValues(t *testing.T) {
+	var overlay Overlay
+	const keys = 10_000
+	for round := range 40 {
+		for i := range keys / 2 {
+			overlay.Put(Rows, fmt.Appendf(nil, "k%06d", 2*i+round%2), []byte{byte(round)})
+		}
+		overlay.Pack()
+		if pairs := sum(overlay.packed[Rows]).pairs; pairs >= 2*keys || overlay.loose[Rows].bytes() > 0 {
+			t.Fatalf("after round %d, %d names have %d packed pairs", round, keys, pairs)
+		}
+	}
+	seen := 0
+	must(t, overlay.Each(Rows, func(name, value []byte) {
+		if want := byte(38 + seen%2); value[0] != want {
+			t.Fatalf("%s has the value of round %d, and not of %d", name, value[0], want)
+		}
+		seen++
+	}))
+	if seen != keys {
+		t.Errorf("%d names are left of %d", seen, keys)
+	}
 }

@@ -20,25 +20,26 @@ const (
 // parcelBytes leaves room in a node's largest request for one more pair of the largest size.
 const parcelBytes = 512 << 10
 
-// Deliver passes a loaded image to send as parcels for an Intake. Files go as they are. The newer runs, which are
-// small, are merged into one, since a store could not keep in memory all those of a larger cluster.
+// Deliver passes a loaded image to send as parcels for an Intake. A tree's files go as they are, if they are mostly the
+// range's own. All other runs are merged into one, since a store could not keep in memory those of a larger cluster.
 func (im *Image) Deliver(send func(parcel []byte) error) error {
 	if err := send(im.Meta.Append([]byte{metaParcel})); err != nil {
 		return err
 	}
 	for _, t := range imageTrees {
-		runs, b := im.runsOf(t), t.Bounds(im.Meta.Range.Span)
+		b := t.Bounds(im.Meta.Range.Span)
+		runs := slices.DeleteFunc(im.runsOf(t), func(run imageRun) bool { return run.BytesWithin(b.Lower, b.Upper) <= 0 })
 		newer := len(runs)
 		for newer > 0 && runs[newer-1].part > 0 {
 			newer--
+		}
+		if !areMostlyWithin(runs[newer:], b) {
+			newer = len(runs)
 		}
 		if err := deliverMerged(t, sortedRunsOf(runs[:newer]), b, send); err != nil {
 			return err
 		}
 		for _, file := range runs[newer:] {
-			if file.BytesWithin(b.Lower, b.Upper) <= 0 {
-				continue // it has only keys of the other half of a split
-			}
 			for data := range slices.Chunk(file.Data(), parcelBytes) {
 				if err := send(append(file.append([]byte{fileParcel, byte(t)}), data...)); err != nil {
 					return err
@@ -49,11 +50,21 @@ func (im *Image) Deliver(send func(parcel []byte) error) error {
 	return send([]byte{lastParcel})
 }
 
+// areMostlyWithin reports whether at most a ninth of some files is other ranges' keys. The ranges that have split from
+// one share its files, and each would otherwise be restored with a whole copy of its own.
+func areMostlyWithin(files []imageRun, b Bounds) bool {
+	var allBytes, ownBytes int64
+	for _, file := range files {
+		allBytes, ownBytes = allBytes+file.PageBytes(), ownBytes+file.BytesWithin(b.Lower, b.Upper)
+	}
+	return allBytes-ownBytes <= ownBytes/8
+}
+
 // deliverMerged keeps deletions, since they hide pairs in the files.
 func deliverMerged(t Tree, runs []*sortedrun.Run, b Bounds, send func(parcel []byte) error) error {
 	var pairs int64
 	for _, r := range runs {
-		pairs += r.Pairs
+		pairs += 1 + int64(float64(r.Pairs)*float64(r.BytesWithin(b.Lower, b.Upper))/float64(r.PageBytes()))
 	}
 	m := sortedrun.NewMerge(runs, b.Lower, b.Upper)
 	for more := m.Next(); more; {
