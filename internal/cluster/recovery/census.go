@@ -14,9 +14,13 @@ import (
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
-// A census is the reports of one lineage's nodes, arranged by range.
+// A census is the reports of one lineage's nodes, and of any that it takes back, arranged by range.
 type census struct {
-	reports   []*Report // in order of node
+	reports []*Report // in order of node
+	// spansLineages says that some of the nodes have missed a plan which others have carried out. They may have replicas
+	// which that plan has replaced, or has erased. So no range is kept, and none is sure to have every write.
+	spansLineages bool
+
 	directory *directory.Cache
 	ranges    map[keyspace.RangeID]*rangeView
 	// damaged has the holdings that cannot be read. No rangeView has them, so each is treated as if it had been lost.
@@ -47,6 +51,7 @@ func takeCensus(reports []*Report, o Options) *census {
 		distrust = raftlog.Unverified
 	}
 	for _, r := range c.reports {
+		c.spansLineages = c.spansLineages || r.Lineage != c.reports[0].Lineage
 		for i := range r.Holdings {
 			h := held{Holding: &r.Holdings[i], on: r}
 			if h.Damaged {
@@ -290,6 +295,10 @@ func (c *census) tiles() (tiles []tile) {
 		tiles = append(tiles, tile{span, h})
 	}
 	return tiles
+}
+
+func (c *census) hasEveryKey() bool {
+	return !slices.ContainsFunc(c.tiles(), func(t tile) bool { return t.Holding == nil })
 }
 
 // allRemoved reports whether some reports show that each of some nodes has left the cluster.

@@ -138,7 +138,7 @@ func (t tile) staysWith(kept map[keyspace.RangeID]*rangeView) bool {
 func (c *census) keepable(tiles []tile) map[keyspace.RangeID]*rangeView {
 	kept := map[keyspace.RangeID]*rangeView{}
 	for id, v := range c.ranges {
-		if v.absorbed(tiles) || v.mayYetMerge() {
+		if c.spansLineages || v.absorbed(tiles) || v.mayYetMerge() {
 			continue
 		}
 		if !v.desc.IsDirectory() && !v.loneVoterInDoubt() && !v.forgotSplit(tiles) {
@@ -188,7 +188,7 @@ func (c *census) found(t tile, lineage keyspace.Lineage, n int) Founded {
 	var members []*Report
 	var committed []uint64
 	for _, h := range v.holdings {
-		if h.End == t.Holding.End && h.Range.Epoch == t.Range.Epoch {
+		if h.End == t.Holding.End && h.Range.Epoch == t.Range.Epoch && h.Range.Span == t.Range.Span {
 			members, committed = append(members, h.on), append(committed, h.Committed)
 		}
 	}
@@ -208,7 +208,7 @@ func (c *census) found(t tile, lineage keyspace.Lineage, n int) Founded {
 // its own account, but its folder may be from before the range grew on to nodes that are absent, or unknown to it.
 func (c *census) hasEveryWrite(v *rangeView) bool {
 	othersMayKnow := c.directory.Fleet().Replicas != 1 && (len(c.absent()) > 0 || len(c.reports) == 1)
-	return v.whole() && !(v.loneVoterInDoubt() && othersMayKnow)
+	return !c.spansLineages && v.whole() && !(v.loneVoterInDoubt() && othersMayKnow)
 }
 
 func (c *census) foundDirectory(lineage keyspace.Lineage) Founded {

@@ -82,8 +82,6 @@ type Proposal struct {
 	MayRemain error
 
 	census *census
-	// leftOut is the nodes that answer, and on which the latest lineage counts, but which can no longer enter it.
-	leftOut []keyspace.NodeID
 	// patience is for how long what is wrong should be given to pass by itself.
 	patience time.Duration
 	// wait is for how much longer the nodes that are given up must stay silent.
@@ -136,14 +134,14 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 			"if all are clones of whole volumes, add --clones")
 	}
 
-	hasEntered := func(id keyspace.NodeID) bool { return c.report(id) != nil } // then only a copy of it is left out
-	p.leftOut = slices.DeleteFunc(withoutPlan, hasEntered)
+	hasEntered := func(r *Report) bool { return c.report(r.ID) != nil } // then only a copy of it is left out
+	leftOut := slices.DeleteFunc(withoutPlan, hasEntered)
 	n := c.assess()
 	dispute := c.dispute()
 	switch {
 	case n.served() && !o.NewCluster:
-		if len(p.leftOut) > 0 {
-			p.Obstacle = &LeftOutError{Nodes: p.leftOut}
+		if len(leftOut) > 0 {
+			p.Obstacle = &LeftOutError{Nodes: nodesOf(leftOut)}
 		}
 		return p, nil
 	case dispute != nil && !o.Restored && !o.NewCluster:
@@ -170,6 +168,9 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	beyondExcuse := len(n.lost) > 0 || onlyBehind || n.stopped
 	needed := beyondExcuse || o.NewCluster || dispute != nil || len(n.excuses) > 0 && !mayExcuse
 	if needed && !o.OnlyExcuse {
+		if err := p.takeBack(leftOut, o); err != nil {
+			return nil, err
+		}
 		p.planLineage(s, o, drawn)
 	} else if needed && p.Obstacle == nil {
 		p.Obstacle = errors.New("every node that answers is on a copy of its folder, or at a new address: " +
@@ -191,6 +192,31 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	return p, nil
 }
 
+// takeBack has the next lineage count on the nodes that the latest has left out, since they may have the best replica of
+// some keys, or the only one. Their logs are of the same history as the others', unless the folders dispute that.
+func (p *Proposal) takeBack(leftOut []*Report, o Options) error {
+	leftOut = slices.DeleteFunc(leftOut, func(r *Report) bool { return r.Cluster != p.Cluster })
+	if len(leftOut) == 0 {
+		return nil
+	}
+	reports := slices.SortedStableFunc(slices.Values(slices.Concat(p.census.reports, leftOut)), byNode)
+	for i := 1; i < len(reports); i++ {
+		if reports[i].ID == reports[i-1].ID {
+			return answersTwice(reports[i-1], reports[i])
+		}
+	}
+	p.census = takeCensus(reports, o)
+	if dispute := p.census.dispute(); dispute != nil && !o.Restored && !o.NewCluster {
+		return dispute
+	}
+	return nil
+}
+
+func answersTwice(first, second *Report) error {
+	return fmt.Errorf("n%d answers both at %s and at %s: stop the one that runs on a copy of its folder",
+		first.ID, first.AnsweredAt, second.AnsweredAt)
+}
+
 // awaitTickets puts off the excuses until every node will take them.
 func (p *Proposal) awaitTickets() {
 	for _, r := range p.census.reports {
@@ -203,7 +229,7 @@ func (p *Proposal) awaitTickets() {
 
 // latestLineage returns the reports of the latest lineage, and the nodes that are prepared for it and have yet to enter
 // it. withoutPlan is the nodes on which it counts, but which can no longer enter it.
-func (s Survey) latestLineage() (current []*Report, unfinished, withoutPlan []keyspace.NodeID, _ error) {
+func (s Survey) latestLineage() (current []*Report, unfinished []keyspace.NodeID, withoutPlan []*Report, _ error) {
 	reports := slices.SortedStableFunc(slices.Values(s.Reports), byNode)
 	if len(reports) == 0 {
 		return nil, nil, nil, errors.New("no node of the cluster answers")
@@ -214,19 +240,18 @@ func (s Survey) latestLineage() (current []*Report, unfinished, withoutPlan []ke
 		listed, isListed := fleet.Node(r.ID)
 		switch {
 		case r.Lineage == latest.Lineage && len(current) > 0 && current[len(current)-1].ID == r.ID:
-			return nil, nil, nil, fmt.Errorf("n%d answers both at %s and at %s: stop the one that runs on a copy of its folder",
-				r.ID, current[len(current)-1].AnsweredAt, r.AnsweredAt)
+			return nil, nil, nil, answersTwice(current[len(current)-1], r)
 		case r.Lineage == latest.Lineage:
 			current = append(current, r)
 		case r.Prepared.Lineage == latest.Lineage:
 			unfinished = append(unfinished, r.ID)
 		case r.Running: // see strays
 		case isListed && !listed.Gone && listed.Store.Disk == r.Store.Disk:
-			withoutPlan = append(withoutPlan, r.ID)
+			withoutPlan = append(withoutPlan, r)
 		}
 	}
-	if len(withoutPlan) > len(current)+len(unfinished) {
-		return nil, nil, nil, &AbandonedPlanError{Entered: nodesOf(current), Others: withoutPlan}
+	if len(withoutPlan) > len(current)+len(unfinished) && takeCensus(withoutPlan, Options{}).hasEveryKey() {
+		return nil, nil, nil, &AbandonedPlanError{Entered: nodesOf(current), Others: nodesOf(withoutPlan)}
 	}
 	return current, unfinished, withoutPlan, nil
 }
@@ -255,6 +280,7 @@ func (s Survey) strays(current []*Report, o Options) ([]*Report, error) {
 
 // An AbandonedPlanError says that a few nodes have carried out a plan which most of its nodes no longer have. A later run
 // has given up the few and was interrupted, or else the others are back on old folders. Only the operator knows which.
+// It is returned only if the others have every key, and so could go on alone.
 type AbandonedPlanError struct{ Entered, Others []keyspace.NodeID }
 
 func (e *AbandonedPlanError) Error() string {
@@ -418,11 +444,6 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 	case c.directory.Fleet().Replicas == 0:
 		p.Obstacle = errors.New("no node that answers has the cluster's settings: " +
 			"start one that has been a member for longer")
-	case len(gone) > 0 && len(p.leftOut) > 0 && !o.EmptyLostKeys:
-		p.Obstacle = fmt.Errorf("an earlier larch recover took effect on %s and can no longer do so on %s, which may "+
-			"have the only replicas of some keys. To keep %s, stop %[1]s and run larch recover again, which loses any "+
-			"writes since that recovery; or to go on without those keys, add --empty-lost-keys",
-			Names(nodesOf(c.reports)), Names(p.leftOut), some(gone))
 	case len(lastCopies) > 0 && !o.EmptyLostKeys:
 		p.Obstacle = fmt.Errorf("n%d's replica of %s is damaged, and no node that answers has a sound one. Start one that has; "+
 			"or else copy n%[1]d's folder, and add --empty-lost-keys", lastCopies[0].Node, Name(lastCopies[0].Range))
