@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/ops/adminpb"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 const (
@@ -126,36 +128,74 @@ type Image struct {
 	Node   uint32
 }
 
-// OpenImage opens an image of a range that has a key, with every write that was acknowledged before the call.
+// OpenImage opens an image of a range that has the first key of a span. It has every write to the span that was
+// acknowledged before the call.
 //
 // Replicas have different files. So the first attempt for a range always asks the same one, whose files an archive
 // is likely to have, and later attempts ask the others in turn.
-func (n *Nodes) OpenImage(ctx context.Context, r Range, key string, attempt int) (*Image, error) {
+func (n *Nodes) OpenImage(ctx context.Context, r Range, span keyspace.Span, attempt int) (*Image, error) {
 	var voters []uint32
 	for _, replica := range r.Replicas {
 		if node := uint32(replica.Node); replica.Live && !replica.Learner && n.roster.present[node] != nil {
 			voters = append(voters, node)
 		}
 	}
-	if !slices.Contains(voters, uint32(r.Leader)) {
-		return nil, fmt.Errorf("r%d has no leader; see larch status", r.ID)
-	}
-	request := &adminpb.ImageRequest{Range: uint64(r.ID), Key: []byte(key)}
-	request, err := ask(ctx, n.roster, uint32(r.Leader), callTimeout, adminpb.AdminClient.ConfirmRange, request)
-	if err != nil {
-		return nil, err
+	if len(voters) == 0 {
+		return nil, fmt.Errorf("no node that has r%d answers; see larch status", r.ID)
 	}
 	slices.Sort(voters)
 	image := &Image{roster: n.roster, Node: voters[(int(r.ID)+attempt)%len(voters)]}
+	request := &adminpb.ImageRequest{Range: uint64(r.ID), Key: []byte(span.Start)}
+	var newest command.LogicalTime
+	var err error
+	if slices.Contains(voters, uint32(r.Leader)) {
+		request, err = ask(ctx, n.roster, uint32(r.Leader), callTimeout, adminpb.AdminClient.ConfirmRange, request)
+	} else { // the range may have a leader all the same, which the nodes can reach and this machine cannot
+		newest, err = n.newestWrite(ctx, image.Node, span)
+	}
+	if err != nil {
+		return nil, err
+	}
 	// A follower is usually one message behind the confirmation, and a backup waits so for each of its ranges.
 	const followerLag = time.Second
 	for began, delay := time.Now(), time.Millisecond; ; delay = min(2*delay, retryDelay) {
-		image.Image, err = ask(ctx, n.roster, image.Node, callTimeout, adminpb.AdminClient.OpenImage, request)
+		err = image.open(ctx, request, newest)
 		if err == nil || time.Since(began) > followerLag || ctx.Err() != nil {
 			return image, err
 		}
 		time.Sleep(delay)
 	}
+}
+
+// newestWrite returns a logical time that no acknowledged write to a span is beyond. Any node can ask the span's
+// leaders for that, by the empty sweep with which a new cursor begins.
+func (n *Nodes) newestWrite(ctx context.Context, node uint32, span keyspace.Span) (command.LogicalTime, error) {
+	var newest command.LogicalTime
+	for cursor := (command.Cursor{Span: span}); cursor.From == 0 || cursor.To != 0; {
+		request := &adminpb.SweepRequest{Cursor: cursor.String()}
+		reply, err := ask(ctx, n.roster, node, callTimeout, adminpb.AdminClient.Sweep, request)
+		if err != nil {
+			return 0, err
+		}
+		if cursor, err = command.ParseCursor(reply.Cursor); err != nil {
+			return 0, err
+		}
+		newest = max(newest, command.LogicalTime(reply.Newest))
+	}
+	return newest, nil
+}
+
+// open has the image's node open it, and fails unless it has come as far as a logical time.
+func (im *Image) open(ctx context.Context, request *adminpb.ImageRequest, atLeast command.LogicalTime) (err error) {
+	if im.Image, err = ask(ctx, im.roster, im.Node, callTimeout, adminpb.AdminClient.OpenImage, request); err != nil {
+		return err
+	}
+	// The caller reports an outline that this build cannot read.
+	if meta, err := statedb.MetaOfOutline(im.Outline); err == nil && meta.Logical < atLeast {
+		im.Close(ctx)
+		return fmt.Errorf("n%d's replica of r%d is behind its leader; see larch status", im.Node, request.Range)
+	}
+	return nil
 }
 
 // Part reads one of the image's parts, or only its hash and size.

@@ -180,7 +180,7 @@ func (c *baseCopy) note(t task, p *piece, expected int) {
 
 // copyRange returns a piece that begins where the task's keys do. It ends sooner if the range has just split.
 func (c *baseCopy) copyRange(ctx context.Context, nodes *adminclient.Nodes, t task) (*piece, error) {
-	image, err := nodes.OpenImage(ctx, t.from, t.span.Start, t.attempts)
+	image, err := nodes.OpenImage(ctx, t.from, t.span, t.attempts)
 	if err != nil {
 		return nil, err
 	}
