@@ -290,6 +290,9 @@ func (s *search) descend() {
 }
 
 // findBlocks gives each search whose page is in memory the part of it that must be read.
+//
+// Invariant: no value is taken from a page that has not just passed its checksum. Pages stay in memory for days, and a
+// leader answers from its own alone.
 func (f *Finder) findBlocks(pool *bufferpool.Pool) {
 	for _, s := range f.active {
 		m := s.member
@@ -301,7 +304,8 @@ func (f *Finder) findBlocks(pool *bufferpool.Pool) {
 			s.prefetchBlock()
 		case m.frames != nil:
 			if s.frame = m.frames.Of(s.page); s.frame != 0 {
-				pool.Prefetch(s.frame, page.HeadBytes)
+				pool.Prefetch(s.frame, maxPrefetchBytes)
+				m.rd.prefetchEntry(s.page)
 			}
 		}
 		if mustRead := m.rd != nil && m.inFile && s.frame == 0; mustRead {
@@ -311,8 +315,9 @@ func (f *Finder) findBlocks(pool *bufferpool.Pool) {
 	}
 	for _, s := range f.active {
 		if s.frame != 0 {
-			s.block, s.inMemory = page.Narrow(pool.Page(s.frame), s.Key), true
-			s.prefetchBlock()
+			if pooled := pool.Page(s.frame); s.member.rd.endsWithPage(pooled, s.page) { // or it is read from its file
+				s.block, s.inMemory = page.Narrow(pooled, s.Key), true
+			}
 		} else if m := s.member; m.rd != nil && m.inFile {
 			m.rd.prefetchEntry(s.page)
 			prefetch.Bytes(m.rd.first)
@@ -338,6 +343,12 @@ func (f *Finder) searchBlocks() {
 	for _, s := range f.active {
 		if !s.inMemory {
 			continue
+		}
+		if m := s.member; !m.inFile {
+			if s.Err = m.run.verify(m.rd, s.page, s.block.Pairs); s.Err != nil {
+				s.Lookup = nil
+				continue
+			}
 		}
 		if value, found := s.block.Find(s.Key, f.small[:]); found {
 			f.end(s, value, s.frame == 0)

@@ -160,6 +160,28 @@ func TestADamagedPageNeverEntersThePool(t *testing.T) {
 	}
 }
 
+func TestAPageThatIsDamagedInMemoryGivesNoValue(t *testing.T) {
+	damage := func(memory []byte) { memory[strings.Index(string(memory), "value of 1")] = 'V' }
+	f := newFolder(t, Limits{Files: 3, Bytes: 1 << 20, Pool: bufferpool.New(1 << 20)})
+	inFile := write(t, f, numbered(199))
+	serve(f, []*Run{inFile}, true)
+	damage(f.pool.Page(inFile.table.Load().Of(0)))
+	if found := findAll(f, []*Run{inFile}, []string{"00001"})[0]; string(found.Value) != "value of 1" {
+		t.Errorf("with its copy in the pool damaged, a file's page gave %q, %v", found.Value, found.Err)
+	}
+
+	w := NewWriter(page.Rows, 1)
+	w.Add([]byte("00001"), []byte("value of 1"))
+	inMemory := []*Run{w.InMemory()}
+	damage(inMemory[0].Data())
+	if found := findAll(f, inMemory, []string{"00001"})[0]; !pebble.IsCorruptionError(found.Err) {
+		t.Errorf("a damaged run in memory gave %q, %v", found.Value, found.Err)
+	}
+	if m := NewMerge(inMemory, nil, nil); m.Next() || !pebble.IsCorruptionError(m.Err()) {
+		t.Errorf("a merge of that run gave %q, %v", m.Value, m.Err())
+	}
+}
+
 func TestAKeyIsFoundAmongFilesWhoseFirstKeysBeginAlike(t *testing.T) {
 	f := newFolder(t, roomy)
 	var runs []*Run

@@ -288,10 +288,19 @@ func (r *Run) damaged(how string) error {
 
 // verify checks that data is the run's page of that number.
 func (r *Run) verify(rd *reader, page int, data []byte) error {
-	if r.InFile() && crc32.Checksum(data, castagnoli) != rd.checksum(page) {
+	switch {
+	case crc32.Checksum(data, castagnoli) == rd.checksum(page):
+		return nil
+	case r.InFile():
 		return r.damaged("has a page that fails its checksum")
 	}
-	return nil
+	return fmt.Errorf("%w: a page in memory fails its checksum", ErrDamaged)
+}
+
+// endsWithPage reports whether a frame of the buffer pool still has a page after its directory.
+func (x *index) endsWithPage(frame []byte, page int) bool {
+	start := len(frame) - int(x.offset(page+1)-x.offset(page))
+	return start >= 0 && crc32.Checksum(frame[start:], castagnoli) == x.checksum(page)
 }
 
 // scratch is the memory of one look-up.
