@@ -27,7 +27,6 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
-	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/format8"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
@@ -109,7 +108,7 @@ func Open(cfg Config) (*Core, error) {
 	if cfg.Processors == nil {
 		cfg.Processors = func() liveness.Processors { return liveness.Processors{Cores: cfg.Host.Cores} }
 	}
-	cfg.Predecessor = format8.Folder(entry.MayBeSplit)
+	cfg.Predecessor = format8.Folder()
 	cfg.ListedAddr = func(f datadir.Folder, node keyspace.NodeID) string { return directory.SavedAddr(f, node) }
 	cfg.ListedReplicas = func(f datadir.Folder) int { return directory.SavedReplicas(f) }
 	cfg.Config.Replace = replacement(cfg.Replace)

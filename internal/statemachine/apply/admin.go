@@ -55,6 +55,19 @@ func (m *Machine) changeDescriptor(next *keyspace.Descriptor) error {
 	return err
 }
 
+// decodeFor decodes an entry that a range with some descriptor is to apply.
+//
+// In disk format 8, a range that had been recovered took over the rest of its log, and carried out any split there in
+// spite of its epoch. It may have been committed, and writes refused because of it. So such a split gets the range's.
+func decodeFor(d *keyspace.Descriptor, raw *pb.Entry) (entry.Entry, error) {
+	e, err := entry.Decode(raw)
+	isSplitOfFormat8 := e.Kind == entry.Split && e.Format8 != nil
+	if isSplitOfFormat8 && keyspace.GenerationOf(e.Epoch) < keyspace.GenerationOf(d.Epoch) {
+		e.Epoch = d.Epoch
+	}
+	return e, err
+}
+
 // outdated reports whether the descriptor has changed since a command was proposed.
 // A frozen range takes nothing but a thaw, and no other range takes that.
 func outdated(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
@@ -115,7 +128,7 @@ func Foresee(d *keyspace.Descriptor, tail []*pb.Entry) *keyspace.Descriptor {
 		if !entry.MayChangeDescriptor(raw) {
 			continue
 		}
-		if e, err := entry.Decode(raw); err == nil {
+		if e, err := decodeFor(d, raw); err == nil {
 			d = following(d, &e.AdminCommand)
 		}
 	}
@@ -154,7 +167,7 @@ func (m *Machine) ApplyTail(tail []*pb.Entry) error {
 		if m.meta.Applied = id; len(raw.Data) == 0 {
 			continue
 		}
-		e, err := entry.Decode(raw)
+		e, err := decodeFor(d, raw)
 		if err != nil {
 			return m.unreadable(err)
 		}

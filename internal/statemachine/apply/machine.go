@@ -146,7 +146,7 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 		m.trees.Publish() // a new leader's first entry: what it applied as a follower is about to be read
 		return Effect{}, nil
 	}
-	e, err := entry.Decode(raw)
+	e, err := decodeFor(m.meta.Range, raw)
 	if err != nil {
 		return Effect{}, m.unreadable(err)
 	}

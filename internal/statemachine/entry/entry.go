@@ -284,15 +284,6 @@ func MayChangeDescriptor(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && kindOf(e.Data[0]).changesDescriptor()
 }
 
-// MayBeSplit reports whether raw is a split, or a change of the descriptor that cannot be decoded.
-func MayBeSplit(raw *pb.Entry) bool {
-	if !MayChangeDescriptor(raw) {
-		return false
-	}
-	e, err := Decode(raw)
-	return err != nil || e.Kind == Split
-}
-
 // IsAdmin reports, without decoding, whether e is an admin command.
 func IsAdmin(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && !IsWrites(e.Data)

@@ -8,20 +8,25 @@ import (
 	"io"
 	"log/slog"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/format8"
 	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // killedCluster returns a disk with the folders of testdata/killed.tar.gz on it, all synced.
@@ -56,7 +61,7 @@ func unpack(t *testing.T, file string) *disk.Disk {
 func withFolder(t *testing.T, fs *disk.FS, node int, use func(*datadir.Store)) {
 	w := world.New(1, nil)
 	s, err := datadir.Open(datadir.Config{
-		Predecessor: format8.Folder(entry.MayBeSplit), FS: fs, Anchor: fs.Anchor, Dir: fmt.Sprint("/node", node),
+		Predecessor: format8.Folder(), FS: fs, Anchor: fs.Anchor, Dir: fmt.Sprint("/node", node),
 		Marks: datadir.MachineMarks(t.TempDir()), Runtime: w.Spawn(0), Observer: observe.Nobody{},
 		Logger: slog.New(slog.DiscardHandler), MemoryBytes: 8 << 20, SegmentBytes: 256 << 10,
 	})
@@ -152,17 +157,48 @@ func TestTheKilledClusterHasEveryKindOfEntryStillToApply(t *testing.T) {
 	}
 }
 
-func TestAFolderIsRefusedIfARecoveryHadYetToTakeOverItsLog(t *testing.T) {
+// Each range is made to look as the older build's larch recover left it, before the new replica had taken over the log.
+func TestARecoveredRangeCarriesOutTheSplitsInTheLogThatItTakesOver(t *testing.T) {
+	splits := 0
 	withFolder(t, killedCluster(t).Mount(nil), 1, func(s *datadir.Store) {
-		for i := range s.Metas {
-			reformed := *s.Metas[i].Range
-			reformed.Members = []keyspace.Member{{Node: 1, Replica: keyspace.ReplicaID(keyspace.Generation(1).First())}}
-			s.Metas[i].Range = &reformed
-		}
-		if _, err := format8.Folder(entry.MayBeSplit).Heirs(s.Metas, s.Logs); err == nil {
-			t.Error("a split in the rest of the log would be skipped")
+		first := keyspace.Generation(1).First()
+		for _, meta := range s.Metas {
+			place := slices.IndexFunc(s.Logs, func(log *raftlog.Range) bool { return log.ID() == meta.Range.ID })
+			if place < 0 {
+				continue
+			}
+			rest, err := s.Logs[place].FetchAll().Load()
+			must(t, err)
+			rest = slices.DeleteFunc(rest, func(e *pb.Entry) bool { return e.GetIndex() <= meta.Applied.Index })
+			want := apply.Foresee(meta.Range, rest).Span
+			if want == meta.Range.Span {
+				continue
+			}
+			splits++
+			reformed := *meta.Range
+			reformed.Epoch, reformed.NextReplica = first, keyspace.ReplicaID(first+1)
+			reformed.Members = []keyspace.Member{{Node: 1, Replica: keyspace.ReplicaID(first)}}
+			meta.Range = &reformed
+			if len(format8.Folder().Heirs([]statedb.Meta{meta}, s.Logs)) != 1 {
+				t.Errorf("%v would not take over its log", meta.Range)
+			}
+			env := &apply.Env{Store: s.State, Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{}}
+			m, err := apply.Open(env, meta)
+			must(t, err)
+			for _, e := range rest {
+				effect, err := m.Apply(e, nil)
+				if must(t, err); effect.View != nil {
+					effect.View.Close()
+				}
+			}
+			if got, foreseen := m.Meta().Range.Span, apply.Foresee(&reformed, rest).Span; got != want || foreseen != want {
+				t.Errorf("%v is left with %v, and %v was foreseen, but its log leaves %v", &reformed, got, foreseen, want)
+			}
 		}
 	})
+	if splits == 0 {
+		t.Error("no log has a split")
+	}
 }
 
 // The folder is from a build of 950f4fe that was made to exit once it had saved a reformed range.

@@ -24,12 +24,8 @@ package format8
 
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
 	"time"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -41,22 +37,15 @@ import (
 )
 
 // Folder is what package datadir needs to open a folder that is, or once was, of format 8.
-// Package entry, which imports this one, has isSplit.
-func Folder(isSplit func(*pb.Entry) bool) datadir.Predecessor {
+func Folder() datadir.Predecessor {
 	return datadir.Predecessor{
-		Format: 8, IDWindow: IDWindow, ReadMeta: ReadMeta, ReadLogHeader: readLogHeader,
-		Heirs: func(metas []statedb.Meta, logs []*raftlog.Range) (datadir.Heirs, error) {
-			return heirs(metas, logs, isSplit)
-		},
+		Format: 8, IDWindow: IDWindow, ReadMeta: ReadMeta, ReadLogHeader: readLogHeader, Heirs: heirs,
 	}
 }
 
 // heirs finds the logs that larch recover was handing over when the node stopped. It had made a new replica its range's
 // only member, and that member had yet to take over the rest of the log, which may have acknowledged writes.
-//
-// It refuses a log whose rest has a split. The older build applied that in spite of its outdated epoch, and this one
-// would skip it, and apply the writes that were refused because of it.
-func heirs(metas []statedb.Meta, logs []*raftlog.Range, isSplit func(*pb.Entry) bool) (datadir.Heirs, error) {
+func heirs(metas []statedb.Meta, logs []*raftlog.Range) datadir.Heirs {
 	found := datadir.Heirs{}
 	for _, meta := range metas {
 		i, logged := slices.BinarySearchFunc(logs, meta.Range.ID, func(log *raftlog.Range, id keyspace.RangeID) int {
@@ -67,20 +56,11 @@ func heirs(metas []statedb.Meta, logs []*raftlog.Range, isSplit func(*pb.Entry) 
 		}
 		log, heir := logs[i], meta.Range.Members[0].Replica
 		replaced := keyspace.GenerationOf(log.Replica) < keyspace.GenerationOf(heir)
-		if !replaced || log.Last().Index <= meta.Applied.Index {
-			continue
+		if replaced && log.Last().Index > meta.Applied.Index {
+			found[meta.Range.ID] = heir
 		}
-		rest, err := log.Fetch(log.Entries(meta.Applied.Index+1, log.Last().Index+1, math.MaxUint64)).Load()
-		if err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(rest, isSplit) {
-			return nil, fmt.Errorf("the node stopped while larch recover was at work on r%d, which was splitting; "+
-				"start it once more with the older build, and then upgrade", meta.Range.ID)
-		}
-		found[meta.Range.ID] = heir
 	}
-	return found, nil
+	return found
 }
 
 // IDWindow returns the window of a cluster that was founded with one. The old default becomes the new default.

@@ -14,8 +14,8 @@ import (
 // has read all of it and before it writes anything else. What the older build wrote stays until it is replaced.
 type Predecessor struct {
 	Format int
-	// Heirs returns those of a folder, or why it must be left as it is.
-	Heirs         func([]statedb.Meta, []*raftlog.Range) (Heirs, error)
+	// Heirs returns those of a folder.
+	Heirs         func([]statedb.Meta, []*raftlog.Range) Heirs
 	IDWindow      func(founded time.Duration) time.Duration // converts the label's
 	ReadMeta      func(*wire.Reader) statedb.Meta
 	ReadLogHeader func(kind byte, r *wire.Reader) raftlog.Header
