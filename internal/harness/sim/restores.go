@@ -133,7 +133,9 @@ func compareRestored(restored *rollforward.Range, held statedb.Image) error {
 		return err
 	}
 	endsHoldsEarly := got.Meta.Clock > held.Meta.Clock+time.Millisecond
-	if endsHoldsEarly || got.Meta.Floor < held.Meta.Floor || forgetsMore(&got.Meta, &held.Meta) {
+	got.Meta.Skipping.PaidTo = held.Meta.Skipping.PaidTo
+	skipsOtherwise := got.Meta.Skipping.IsPending() && got.Meta.Skipping != held.Meta.Skipping
+	if endsHoldsEarly || skipsOtherwise || got.Meta.Floor < held.Meta.Floor || forgetsMore(&got.Meta, &held.Meta) {
 		return fmt.Errorf("it gets %+v, and had %+v", got.Meta, held.Meta)
 	}
 	got.Meta.Forgotten, got.Meta.Horizon, held.Meta.Floor = held.Meta.Forgotten, held.Meta.Horizon, got.Meta.Floor

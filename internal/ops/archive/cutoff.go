@@ -52,6 +52,15 @@ func (c *cutoff) keeps(key string, at command.LogicalTime) bool {
 	return at <= c.logical && (!stopped || at < stop)
 }
 
+// wholeUpTo returns the time up to which every change is kept.
+func (c *cutoff) wholeUpTo() command.LogicalTime {
+	upTo := c.logical
+	for _, stop := range c.stops {
+		upTo = min(upTo, stop-1)
+	}
+	return upTo
+}
+
 func (c *cutoff) stop(key string, from command.LogicalTime) {
 	if c.keeps(key, from) {
 		c.stops[strings.Clone(key)] = from

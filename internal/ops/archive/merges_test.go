@@ -24,6 +24,7 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	logentry "github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
+	"github.com/larchkv/larch/internal/storage/calendar"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -99,6 +100,59 @@ func restoreAfterSplit(t *testing.T, format formats.Version, mergesLater bool) (
 		wrong = errors.Join(wrong, s.compareRestore(at, want))
 	}
 	return wrong
+}
+
+// The range has so many holds that their deadlines are moved in several steps. It splits meanwhile.
+func TestARestoreIntoASkipLeavesEachHoldItsTime(t *testing.T) {
+	for _, isBaseAmidSkip := range []bool{false, true} {
+		s := newSource(t, 0)
+		s.pass()
+		for i := range 1800 {
+			s.trade(shopKeys[i%len(shopKeys)], fmt.Sprint("hold", i))
+		}
+		tick := func(ranges *ranges, elapsed time.Duration) {
+			for _, m := range ranges.machines {
+				h := s.header()
+				h.Elapsed = elapsed
+				s.commit(m, logentry.AppendWrites(nil, h, nil))
+			}
+		}
+		step := func() {
+			s.now += 10 * time.Millisecond
+			tick(s.ranges, 10*time.Millisecond)
+		}
+		if !isBaseAmidSkip {
+			s.takeBase(step)
+		}
+		skip := calendar.Skip{At: 500 * time.Millisecond, By: 3 * time.Hour}
+		s.admin(s.owner("a"), logentry.AdminCommand{Kind: logentry.Skip, Skip: skip})
+		if step(); isBaseAmidSkip {
+			s.now += time.Millisecond
+			tick(s.ranges, 0)
+			s.takeBase(func() {})
+		}
+		s.admin(s.owner("e"), logentry.AdminCommand{Kind: logentry.Split, Key: "e", Child: keyspace.FirstRange + 1})
+		was := map[time.Duration]map[string]keyState{}
+		for i := range 100 {
+			step()
+			if s.trade(shopKeys[i%len(shopKeys)], fmt.Sprint("later", i)); i < 4 || i%20 == 0 {
+				was[s.now] = s.states()
+			}
+		}
+		s.seal()
+		for at, want := range was {
+			restored := s.restore(time.UnixMilli(at.Milliseconds()))
+			const run = 2 * time.Second // which outlasts the skip
+			tick(restored, run)
+			for key, got := range restored.states() {
+				for hold, left := range want[key].millisLeft {
+					if late := got.millisLeft[hold] + run.Milliseconds() - left; late < 0 || late > 2000 {
+						t.Fatalf("restored to %v, the hold %s on %s is %d ms late", at, hold, key, late)
+					}
+				}
+			}
+		}
+	}
 }
 
 func TestARestoreKnowsWhatARecoveryMayHaveLost(t *testing.T) {

@@ -136,7 +136,7 @@ func (m *Moment) readHistory(ctx context.Context, to time.Time, chain []entry) e
 			return err
 		}
 		first := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key }) - 1
-		if notice.Forgotten != 0 { // whether or not its own key has stopped, since later keys may rest on it
+		if notice.IsOfSpan() { // whether or not its own key has stopped, since later keys may rest on it
 			for i := first; i < len(m.pieces) && m.pieces[i].Overlaps(notice.Span(item.Key)) && err == nil; i++ {
 				err = m.changes.add(i, item)
 			}
@@ -260,7 +260,7 @@ func (m *Moment) restorePiece(ctx context.Context, number int, install func(int,
 	for i := first; i < len(m.spans) && p.Covers(m.spans[i]); i++ {
 		ranges = append(ranges, rollforward.Begin(base, m.spans[i], m.logical))
 	}
-	unpackedBytes := 0
+	unpackedBytes, wholeUpTo := 0, m.wholeUpTo()
 	err = m.changes.read(number, func(item command.Item) error {
 		if unpackedBytes += len(item.Key) + len(item.Value); unpackedBytes > looseBytes {
 			unpackedBytes = 0
@@ -270,10 +270,10 @@ func (m *Moment) restorePiece(ctx context.Context, number int, install func(int,
 		}
 		change, err := statedb.DecodeChange(item)
 		concerned, add := ranges, (*rollforward.Range).Add
-		if notice, _ := change.Notice(); notice.Forgotten == 0 { // readHistory has checked the notices
+		if notice, _ := change.Notice(); !notice.IsOfSpan() { // readHistory has checked the notices
 			next := sort.Search(len(ranges), func(i int) bool { return m.spans[first+i].Start > item.Key })
 			concerned = ranges[next-1 : next]
-		} else if !m.keeps(change.Key, change.Time) {
+		} else if !m.keeps(change.Key, change.Time) || notice.TellsOfSkip && change.Time > wholeUpTo {
 			add = (*rollforward.Range).AddLateNotice
 		}
 		for _, r := range concerned {

@@ -98,11 +98,14 @@ func (m *Machine) goOnSkipping() error {
 			return nil
 		}
 		s.PaidTo = m.meta.Clock
-		return m.moveDeadlines(s, math.MaxInt64, int(min(owed, longestStep)*skipPairsPerSec/time.Second))
+		err := m.moveDeadlines(s, math.MaxInt64, int(min(owed, longestStep)*skipPairsPerSec/time.Second))
+		m.recordSkipping(*s)
+		return err
 	}
 	if err := m.moveDeadlines(s, math.MaxInt64, math.MaxInt); err != nil {
 		return err
 	}
+	m.recordSkipping(statedb.Skipping{})
 	m.trees.Publish() // a reader must not judge a row that has yet to be moved by the new clock
 	m.advanceClock(s.By)
 	m.endSkip()
@@ -116,6 +119,7 @@ func (m *Machine) skipAtOnce() error {
 	if !s.IsPending() {
 		return nil
 	}
+	m.recordSkipping(statedb.Skipping{})
 	earlier := statedb.Skipping{Skip: calendar.Skip{By: s.By}, Tree: statedb.IDs}
 	if err := cmp.Or(m.moveDeadlines(s, math.MaxInt64, math.MaxInt), m.moveDeadlines(&earlier, s.At, math.MaxInt)); err != nil {
 		return err
@@ -124,6 +128,16 @@ func (m *Machine) skipAtOnce() error {
 	m.meta.Expiries.Pass(m.meta.Clock)
 	m.endSkip()
 	return nil
+}
+
+// recordSkipping tells the history how far a Skip has come, so that a restored range can finish it.
+//
+// Invariant: a notice follows the moves that it tells of, and the zero Skipping precedes the clock's gain. So wherever
+// the history is cut, no restored range gains on a deadline that has not been moved, nor gains twice.
+func (m *Machine) recordSkipping(s statedb.Skipping) {
+	if span := m.meta.Range.Span; m.meta.Format >= formats.V12 {
+		m.recordNotice(statedb.FirstKey(span), statedb.Notice{End: span.End, TellsOfSkip: true, Skipping: s})
+	}
 }
 
 // endSkip tells the history of the new clock, which a restore would otherwise learn only from the next write.

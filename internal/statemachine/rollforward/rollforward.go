@@ -38,6 +38,9 @@ type Range struct {
 
 	latest      command.LogicalTime // of the changes that have been added, but for late notices
 	forgettings []forgetting
+
+	skipping   statedb.Skipping // which the restored range is to finish, as of skippingAt
+	skippingAt command.LogicalTime
 }
 
 // A forgetting says that from a logical time on, the range had forgotten the ids from before a time of its clock.
@@ -55,15 +58,18 @@ func Begin(base *statedb.Image, span keyspace.Span, to command.LogicalTime) *Ran
 	if base.Meta.Format < formats.V11 {
 		r.reuses = reuses{}
 	}
+	if base.Meta.Format >= formats.V12 { // an earlier format's history does not say when the skip has been made
+		r.skipping = base.Meta.Skipping
+	}
 	return r
 }
 
 // Add takes an item of an ArchiveSweep, and ignores it unless it concerns the range. Each key's must come in order.
-// A notice of what has been forgotten concerns all the keys of its span, though it is stored under the first.
 func (r *Range) Add(item command.Item) error { return r.add(item, false) }
 
-// AddLateNotice takes a notice of what has been forgotten that lies beyond the wall time at which a restore stops.
-// The notice counts only if a later change has been added, since that change may rest on it.
+// AddLateNotice takes a notice of a span that lies beyond the wall time at which a restore stops. One of what has been
+// forgotten counts only if a later change has been added, since that change may rest on it. One of a skip counts only
+// if it ends that skip, since the moves of which any other tells may have been left out.
 func (r *Range) AddLateNotice(item command.Item) error { return r.add(item, true) }
 
 func (r *Range) add(item command.Item, isLate bool) error {
@@ -79,7 +85,11 @@ func (r *Range) add(item command.Item, isLate bool) error {
 			r.latest = max(r.latest, at)
 		}
 	}
-	if err := cmp.Or(err, badNotice); err != nil || notice.Forgotten != 0 || !r.span.Contains(item.Key) {
+	isLastOfSkip := notice.TellsOfSkip && notice.Span(item.Key).Covers(r.span) && at > r.skippingAt
+	if isLastOfSkip && !(isLate && notice.Skipping.IsPending()) {
+		r.skipping, r.skippingAt = notice.Skipping, at
+	}
+	if err := cmp.Or(err, badNotice); err != nil || notice.IsOfSpan() || !r.span.Contains(item.Key) {
 		return err
 	}
 	r.clock, r.latest = max(r.clock, change.Clock), max(r.latest, at)
@@ -134,6 +144,10 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
 		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors, HasEmbedded: old.HasEmbedded || r.hasEmbedded,
 		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || changedRows > 0 || r.span != old.Range.Span,
+	}
+	if r.skipping.IsPending() {
+		image.Meta.Skipping = r.skipping
+		image.Meta.Skipping.PaidTo = clock
 	}
 	if err := addHolds(image); err != nil {
 		return nil, err

@@ -19,7 +19,14 @@ type Notice struct {
 	// Only format 11 and later record it.
 	Forgotten time.Duration
 	End       string
+	// TellsOfSkip says that Skipping is the new Meta.Skipping of those keys, which is zero if the skip is about to be
+	// made. Only format 12 and later record that.
+	TellsOfSkip bool
+	Skipping    Skipping
 }
+
+// IsOfSpan reports whether the notice concerns all the keys of its Span, though it is stored under the first.
+func (n Notice) IsOfSpan() bool { return n.Forgotten != 0 || n.TellsOfSkip }
 
 // noticeName is the kind of a name that no tree has. A Notice is encoded as the deletion of one, whose rest it is.
 const noticeName = 14
@@ -31,8 +38,14 @@ func (r *Range) RecordNotice(c *Change, n Notice) {
 	valueAt := len(b)
 	b = append(c.appendFields(b, ""), noticeName|deletedPair)
 	fields := wire.Bool(wire.Int(wire.Uint(nil, n.Format), n.IDWindow), n.Split)
-	if n.Forgotten != 0 {
+	if n.IsOfSpan() {
 		fields = wire.Bytes(wire.Int(fields, n.Forgotten), n.End)
+	}
+	if n.TellsOfSkip {
+		fields = wire.Bool(fields, n.Skipping.IsPending())
+	}
+	if n.Skipping.IsPending() {
+		fields = n.Skipping.append(fields)
 	}
 	history.extend(wire.Bytes(b, fields), valueAt)
 	r.lastChange = c.Time
@@ -53,10 +66,13 @@ func (c *Change) Notice() (Notice, error) {
 	if r.More() {
 		n.Forgotten, n.End = time.Duration(r.Int()), r.Text()
 	}
+	if n.TellsOfSkip = r.More(); n.TellsOfSkip && r.Bool() {
+		n.Skipping = readSkipping(&r)
+	}
 	return n, r.Err()
 }
 
-// Span returns the keys for which a notice's Forgotten holds, given the key of its change.
+// Span returns the keys of a notice that IsOfSpan, given the key of its change.
 func (n Notice) Span(key string) keyspace.Span {
 	if key == FirstKey(keyspace.Span{}) {
 		key = ""
