@@ -700,3 +700,32 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Test | What changed | Why |
 |---|---|---|
 | `FuzzExportedKey`, and one row of `TestADoubtfulFileIsRefusedWithItsLineAndCause` | Under an export's header, a cell such as `'=1+1` is now read as the escaped key, and reported as tidied. It was refused. The row has a cell that no export writes. | **Looser.** The same bytes are [an export that a spreadsheet has saved](bugs/export-does-not-survive-spreadsheet.md). |
+
+## With one judge of survival
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The simulator's judge of homes, `mayLead`, and its test | A draining node may no longer lead ahead of the first active home. | Stricter |
+| The simulator's audit of survival | It goes by single keys, and judges zones without regions. | Stricter |
+| The placement tests' helper `under` | Its range ends with its rule's prefix. It ran to the end of the keys, which may no longer be confined. | No assertion changed. |
+| `TestARangeDoesNotWaitForAHomeThatIsDraining` | It compares with `errors.Is`, since the obstacle now names a node. | As strict |
+| `TestTheLastNodeOfARegionIsNotSpared…`, `TestANodeOfALostRegionIsNotDrained…` | They ask `CheckLeaving`, which replaced the functions that they asked. | No expectation changed. |
+
+## With final answers that are final
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestAWriteThatWaitedForAShortenedWindowInvitesNoRetry` | An old `Unknown` must now stay `Unknown` at the gate, where it had to become `Stale`. | [That answer was wrong](bugs/stale-write-applies-later.md). The ports say `STALE` once the write is settled, and have tests of that. |
+| The story "stale" of `TestAnErrorSpeaksForEveryAttempt` | `STALE` after a doubt must now end as unknown. `STALE` with no doubt has a story of its own. | The same. |
+| `TestAWriteThatWaitedOutAPauseIsStaleThoughItIsReadWithAFreshOne` | The old bytes come in two segments, and not one. | The kernel now dates a lone segment, by a clock that the test cannot move. |
+| `TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale`, and its twin | They fill the socket, where they sent 32 KiB. | The node now asks whether it [was full](bugs/young-write-gets-stale.md). |
+| `TestAClientBeginsBesideDeadAndFrozenAddresses` | Its one live node lists the other two. | [A lone stranger is no longer believed](bugs/packages-believe-a-stranger.md). |
+| `TestInfoNamesTheClusterAndItsIDWindow` | It expects the tick too, and the window of the test's ticks. | The port now reads both from one place. |
+| The recorder's `early-stale` (P31) | **Stricter.** It excuses no command of a pipeline of up to 1 KiB, on a connection that has sent no longer one and has no TLS. | Such a pipeline is one segment. The other excuses are still true, and stay. |
+| Test | What changed | Why |
+|---|---|---|
+| Scenarios `recover-completes-a-sale`, `recover-mends-late`, `recover-sells-once`, `recover-names-a-half-made-sale`, `recover-across-a-split` | They await the cluster's own mend and show its report, where they ran the operator's. Every count is as before. A lost cart that only its keys know of is listed once, by those keys. | The cluster now mends by itself. |
+| Scenario `recover-mends-after-a-recount` | A stock-take before the mend is refused, and is made afterwards. | It was accepted, and the mend then guessed from the history. |
+| Scenario `merge-waits-for-mend` | The refusal's words. | Any range now waits for the mend. |
+| `TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended`, now `TestAClusterMendsItsCartsThoughLarchRecoverIsInterrupted` | The sale must be made with no second run. It no longer waits to see the problem, which may last under a second. | Likewise. |
+| `check.Carts` and its test | A recovery may lose only a cart whose change was under way, or in format 11 one that has sold. It could lose any open cart. A commit that was refused may keep its answer once the cart is sold. | Stricter in the first, as the manual is. The second is the manual's rule for repeats. |

@@ -27,7 +27,6 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 [Known issues](../../docs/known-issues.md) lists these for users. Many are mended in part, and each page says what remains.
 Others share [the page on histories that look alike](../histories-alike.md).
 
-- [A range stays away from a home that is short of CPU, and `status --wait` does not say why](busy-home-stays-unled.md)
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
@@ -63,6 +62,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [One bad page on each of two nodes stopped every range](two-bad-pages-stop-cluster.md)
 - [A learner that has crashed waits for the dead node that it is to replace](crashed-learner-delays-repair.md)
 - [In two more seeds the cluster does not settle](two-seeds-do-not-settle.md)
+- [A planned stop cut a pipeline whose sender had paused](stop-cuts-paused-pipeline.md)
 - [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
 - [After a brief clone, two nodes refuse each other for half a minute](brief-clone-divides-two-nodes.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
@@ -102,6 +102,14 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A spreadsheet changed an export's codes, and the saved file was refused](export-does-not-survive-spreadsheet.md)
 - [A backup misread a credential_process, Amazon's endpoints and a remote folder](backup-store-settings-misread.md)
 - [The shipped pod had no temporary folder, and its image no authorities](pod-lacks-what-verbs-need.md)
+- [An undo skipped keys that only lay between those of a later import](undo-skips-keys-of-no-later-import.md)
+- [An import created a key again that was deleted while it ran](import-creates-deleted-key.md)
+- [An import took an unreadable note of a recovery for none](import-reads-bad-word-as-none.md)
+- [A revocation succeeded though an old recovery had given up nodes without a record](revoke-misses-unrecorded-strays.md)
+- [The manual and some messages misled a shop that followed them](small-faults-of-manual-and-messages.md)
+- [A store's token could steer an undo to another store's keys](record-steers-undo-to-other-keys.md)
+- [A following backup stopped for good when the authority was replaced](follower-outlives-its-authority.md)
+- [An import refused an export with --held, and failed for a split that it did not need](import-refused-needlessly.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
 - [A node that returned after `larch recover` undid later writes, and differed from the others](absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](activate-through-stale-node.md)
@@ -681,3 +689,45 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A recovered node was advised to start on an empty folder, though it had the only copy of some writes](advice-destroys-only-copy.md)
 - [With regions, `larch status` blamed the wrong side, and some refusals came late or misled](regions-mislead.md)
 - [A restore that was cancelled from elsewhere waited five minutes](cancelled-restore-waits.md)
+
+## Mended since 377cd68f
+
+- [A rule for one store moved other stores into one region](rule-takes-neighbours-along.md)
+- [Keys that no rule matched lay in the range of a confined store](unwritten-keys-stay-confined.md)
+- [After two regions were lost, each range kept one copy](recovered-ranges-keep-one-copy.md)
+- [Going to three replicas beside two emptied disks wedged every range](two-emptied-voters-wedge.md)
+- [With five replicas, a rebuilt node got no vote while another was away](no-vote-beside-dead-voter.md)
+- [Removing a node or changing the replicas silently ended a survival](verbs-end-a-survival.md)
+- [`status --wait` succeeded while one zone had the majority](wait-ignores-zones.md)
+- [A restore put two replicas of a range in one zone](restore-ignores-zones.md)
+- [A `--survive zone` rule in the east barred the removal of a node in the west](zone-rule-bars-removal-elsewhere.md)
+- [One node's `--zone` disabled the admin verbs of the whole cluster](zone-name-disables-verbs.md)
+- [Seven smaller faults of rules, waits and probes](small-faults-of-rules.md)
+- [A range stayed away from a home that was short of CPU, and `status --wait` did not say why](busy-home-stays-unled.md)
+- [A write that was answered `STALE` was applied afterwards](stale-write-applies-later.md)
+- [A release that had ended with `WrongTypeError` ended a hold afterwards](wrongtype-ends-doubt-too-soon.md)
+- [The packages applied a write twice after a sleep, a longer id window or a proxy's delay](packages-repeat-a-forgotten-write.md)
+- [The packages believed a lone node of another cluster](packages-believe-a-stranger.md)
+- [Calls of the packages outlasted their timeouts, or never got a long reply](calls-outlast-their-timeouts.md)
+- [With TLS, a forked Python worker could hang in its first call](forked-worker-hangs-with-tls.md)
+- [The packages stayed with a node that was cut off, and piled up on one after a roll](packages-stay-with-one-node.md)
+- [Python's idle feed readers starved checkout](feed-readers-starve-checkout.md)
+- [In an outage, the TypeScript package took its program's whole event loop](outage-saturates-node-event-loop.md)
+- [The Go client's `Snapshot` outlasted `Close` and its timeout](go-snapshot-outlasts-close.md)
+- [A planned stop failed the next call of a busy gRPC client](stop-drops-call-of-busy-grpc-client.md)
+- [A gRPC error that quoted a long binary key lost its code](grpc-error-outgrows-trailers.md)
+- [A removed node held each command for 2.5 s before refusing it](removed-node-stalls-its-clients.md)
+- [One made-up id in 64 could not be given back to the command line](made-up-id-looks-like-a-flag.md)
+- [With tokens, a woken node invited the retry of a write that it had held beyond the id window](woken-node-with-tokens-invites-double.md)
+- [A gRPC reader of crossings that had fallen behind never moved again](grpc-reader-never-catches-up.md)
+- [A feed of thousands of ranges could not be started across regions](feed-of-many-ranges-never-starts.md)
+- [The Go client's reads of carts and of the feed each claimed a megabyte](go-reads-claim-a-megabyte.md)
+- [One silent name server locked clients out, and made a planned reboot stop the cluster](dead-name-server.md)
+- [A recovery from a leader that had been cut off sold a cart twice, or hid half a sale](forked-survivor-sells-twice.md)
+- [A recovery from a leader that had slept applied a transfer twice, or lost a sale unsaid](woken-survivor-dates-gap-late.md)
+- [An interrupted `larch recover` lost sales, and let wrong counts out](interrupted-mend-loses-sales.md)
+- [A third recovery ended a cart that had lost nothing](third-recovery-ends-sound-cart.md)
+- [`larch verify` listed carts as lost that had never existed](verify-lists-unknown-carts.md)
+- [Two carts that wanted the same last units were both refused](rival-carts-are-all-refused.md)
+- [An ended cart showed a version that had never been granted](ended-cart-shows-ungranted-version.md)
+- [The repeat of a refused commit was a `CONFLICT` once another had sold the cart](refused-commit-repeats-as-conflict.md)

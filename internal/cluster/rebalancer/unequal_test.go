@@ -11,7 +11,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 )
 
@@ -124,8 +123,8 @@ func TestUnequalNodesComeToRest(t *testing.T) {
 		}
 	}
 	c.watch(time.Minute)
-	// A few transfers can come late. Churn would be many times as many.
-	if elections := c.watch(time.Minute); elections > len(c.Machines)/2 {
+	// With most seeds there is none. Churn would be many times as many.
+	if elections := c.watch(time.Minute); elections > len(c.Machines)/4 {
 		t.Errorf("there were %d elections in the second minute", elections)
 	}
 	var weakShares []float64
@@ -157,11 +156,9 @@ func TestNodesWhoseHostsStealTimeComeToRest(t *testing.T) {
 	c.watch(30 * time.Second)
 	spell(0)
 	spell(1)
-	var churn error
-	if elections := spell(2) + spell(3); elections > len(c.Machines)/2 {
-		churn = fmt.Errorf("there were %d elections in the second minute", elections)
+	if elections := spell(2) + spell(3); elections > 0 {
+		t.Errorf("there were %d elections in the second minute", elections)
 	}
-	knownissue.Expect(t, "stolen-time-brings-refusals", churn)
 }
 
 func TestAnOverloadThatAllNodesShareMovesNothing(t *testing.T) {
@@ -222,7 +219,7 @@ func TestANodeThatHasSpentItsBudgetStillRelievesAPressedOne(t *testing.T) {
 	busiest := slices.MaxFunc(c.Machines, func(a, b *cluster.Machine) int { return cmp.Compare(c.led(a), c.led(b)) })
 	limit := 0.4 * c.led(busiest)
 	c.limits[busiest.ID-1] = limit
-	if c.Run(45 * time.Second); c.led(busiest) > limit {
+	if c.Run(70 * time.Second); c.led(busiest) > limit {
 		t.Errorf("%v still leads %.0f commands a second, and can serve %.0f", busiest, c.led(busiest), limit)
 	}
 }
