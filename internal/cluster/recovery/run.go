@@ -193,7 +193,16 @@ func (r *Run) beginLineage(p *Proposal) error {
 	if err := r.sendInTurn(frozen, Order{Step: Commit, Lineage: plan.Lineage}); err != nil {
 		return fmt.Errorf("%w; the plan may yet take effect, so run larch recover again to finish", err)
 	}
-	return r.awaitRunning(nodesOf(frozen), plan.Lineage)
+	return r.awaitRunning(nodesOf(frozen), plan.Lineage, prepared.toKeepFrozen()...)
+}
+
+// toKeepFrozen returns the nodes that must serve nothing once the Plan has taken effect. It is empty if any survivor is
+// a copy, since only the operator can choose between copies and originals.
+func (p *Proposal) toKeepFrozen() []keyspace.NodeID {
+	if p.Separate || len(p.census.copies()) > 0 {
+		return nil
+	}
+	return idsOf(p.GivenUp)
 }
 
 // sendInTurn gives the first node an order, and only then the rest.
@@ -220,7 +229,7 @@ func (r *Run) freeze(before *census, silent []keyspace.NodeID) (Survey, error) {
 	}
 	s, err := r.await(nodesOf(before.reports), func(now *Report) bool {
 		return isThawed(now) || now.Frozen() && !now.Running && now.Freeze != before.report(now.ID).Freeze
-	})
+	}, func(Survey) {})
 	if i := slices.IndexFunc(s.Reports, isThawed); i >= 0 {
 		return s, fmt.Errorf("n%d has been thawed meanwhile, as by larch recover --cancel", s.Reports[i].ID)
 	}
@@ -348,8 +357,18 @@ func (r *Run) finish(lineage keyspace.Lineage) error {
 	return r.awaitRunning(nodesOf(left), lineage)
 }
 
-func (r *Run) awaitRunning(nodes []keyspace.NodeID, lineage keyspace.Lineage) error {
-	_, err := r.await(nodes, func(n *Report) bool { return n.Running && n.Lineage == lineage })
+// awaitRunning waits until some nodes run in a lineage. Until then they can tell nobody of it, so the run itself
+// freezes any of the nodes that are given up as soon as it returns: whatever that confirmed would be lost.
+func (r *Run) awaitRunning(nodes []keyspace.NodeID, lineage keyspace.Lineage, givenUp ...keyspace.NodeID) error {
+	freezeReturned := func(s Survey) {
+		returned := slices.DeleteFunc(slices.Clone(s.Reports), func(n *Report) bool {
+			return !n.Running || n.Lineage >= lineage || !slices.Contains(givenUp, n.ID)
+		})
+		if len(returned) > 0 && r.Cluster.Send(returned, all(Order{Step: Freeze, Lineage: lineage})) == nil {
+			r.Say(fmt.Sprintf("Froze %s, which had been given up and yet ran.", Names(nodesOf(returned))))
+		}
+	}
+	_, err := r.await(nodes, func(n *Report) bool { return n.Running && n.Lineage == lineage }, freezeReturned)
 	if err != nil {
 		return fmt.Errorf("%w; it will apply the plan when it next starts", err)
 	}
@@ -357,11 +376,12 @@ func (r *Run) awaitRunning(nodes []keyspace.NodeID, lineage keyspace.Lineage) er
 }
 
 // await returns the first survey in which each of some nodes is ready. It does without a removed node that has fallen
-// silent, since that exits as soon as a seed tells it of its removal.
-func (r *Run) await(nodes []keyspace.NodeID, ready func(*Report) bool) (Survey, error) {
+// silent, since that exits as soon as a seed tells it of its removal. Each survey is first passed to attend.
+func (r *Run) await(nodes []keyspace.NodeID, ready func(*Report) bool, attend func(Survey)) (Survey, error) {
 	hopefulAt := r.Cluster.Now()
 	for deadline := hopefulAt.Add(restartLimit); ; {
 		s, _ := r.Cluster.Survey() // all may be restarting at once
+		attend(s)
 		late := slices.DeleteFunc(slices.Clone(nodes), func(id keyspace.NodeID) bool {
 			return slices.ContainsFunc(s.Reports, func(n *Report) bool { return n.ID == id && ready(n) })
 		})
