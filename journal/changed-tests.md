@@ -729,3 +729,11 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Scenario `merge-waits-for-mend` | The refusal's words. | Any range now waits for the mend. |
 | `TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended`, now `TestAClusterMendsItsCartsThoughLarchRecoverIsInterrupted` | The sale must be made with no second run. It no longer waits to see the problem, which may last under a second. | Likewise. |
 | `check.Carts` and its test | A recovery may lose only a cart whose change was under way, or in format 11 one that has sold. It could lose any open cart. A commit that was refused may keep its answer once the cart is sold. | Stricter in the first, as the manual is. The second is the manual's rule for repeats. |
+
+## Restores and parted recoveries, since 377cd68f
+
+| Test | What changed | Why |
+|---|---|---|
+| Scenario `recover-names-frozen-holders` | It is now `recover-takes-back-frozen-holders`, and expects both sides' counts where it expected a refusal. | [The bug is mended](bugs/recover-ignores-frozen-half.md). |
+| `TestAFolderIsRefusedIfARecoveryHadYetToTakeOverItsLog` | A test that the split is carried out replaces it. | [Such a folder opens](bugs/old-folder-in-mid-recover.md). |
+| `TestKnownIssueARestoreIntoASkipLeavesHoldsLate` | `TestARestoreIntoASkipLeavesEachHoldItsTime` replaces it, and runs the restored range through the skip. | [The deadlines stay moved](bugs/restore-into-skip-lengthens-holds.md), and the clock gains later. |

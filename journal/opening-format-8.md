@@ -38,5 +38,5 @@ By hand, with the older binary:
 ## What is not converted
 
 - An import that was interrupted has a deadline in a kind of time that is gone. Its blocks in doubt are named, and not sent again.
-- A folder whose node crashed in the middle of `larch recover`, [with a split in its log](bugs/old-folder-in-mid-recover.md), is refused until the older build has been started on it once more.
+- A folder whose node crashed in the middle of `larch recover`, [with a split in its log](bugs/old-folder-in-mid-recover.md), was refused at first, and now opens.
 - A cluster that had asked for ten minutes cannot be told from one that had the default, and gets a day.

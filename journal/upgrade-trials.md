@@ -78,3 +78,10 @@ says that the first is `STALE`, and that the second takes a quarter of an hour. 
 
 Several machines, real power cuts during an upgrade, gRPC callers, backups in S3, a recovery that really loses writes between two releases, and a cluster at its peak rate.
 950f4fe has no backups, carts or history.
+
+## Refusals across the switch to format 12
+
+Format 10 refused some reserves without a record, and format 11 granted their repeats. We looked for the same between 11 and 12. By reading, each rule that changes either refuses more, or decides something that is recorded.
+
+Three nodes of 377cd68f then took 3,640 random stock and cart commands on three ranges. The 2,411 that were refused, in 42 pairs of command and code, were repeated before a roll, and again after finalizing.
+Finalizing granted none, and changed no count. One commit went from `CONFLICT` back to its first answer, `MISMATCH`, as format 12 means it to.

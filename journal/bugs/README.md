@@ -50,7 +50,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node that panicked while its standard error was blocked never ended](panic-with-blocked-log-hangs.md)
 - [After a power cut to all, one bad page keeps its range waiting](power-cut-with-bad-page-waits.md)
 - [An import whose record a recovery had lost started afresh](rerun-without-record-undoes-sales.md)
-- [A restore to a moment just before a merge can leave holds late](restore-into-skip-lengthens-holds.md)
 - [A restore changes the id window, which only `config set` should](restore-lengthens-id-window.md)
 - [Three running nodes held out for entries that nobody had](rollback-after-answering-waits.md)
 - [A volume that was rolled back beside an old copy lost a write](rollback-beside-old-copy.md)
@@ -692,6 +691,11 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [A backup of 35 MiB could not be restored onto the disk that it came from](splits-multiply-restore.md)
+- [A restore took 90 times its data in memory](restore-overruns-memory.md)
+- [One node that the operator's machine could not reach stopped every backup](one-dead-link-stops-backups.md)
+- [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
+- [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
 - [A rule for one store moved other stores into one region](rule-takes-neighbours-along.md)
 - [Keys that no rule matched lay in the range of a confined store](unwritten-keys-stay-confined.md)
 - [After two regions were lost, each range kept one copy](recovered-ranges-keep-one-copy.md)

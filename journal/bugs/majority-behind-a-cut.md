@@ -11,14 +11,14 @@ Neither side can refuse instead. The two are promised to serve when a minority h
 
 **A survivor that stands still** just after it has decided is such a cut. It [looks for returned members](reform-after-standstill.md) at the decision, and can warn nobody while it is paused. The two return, cannot tell it from a dead node, and must serve.
 It could look once more when the reform is saved, and take it back. But a pause can fall just after the last look, wherever that is. And with many ranges, those that it had finished before the pause lose the same writes.
-To put the look after its first acknowledged write would leave two histories, as above. So that second look was not built.
+To put the look after its first acknowledged write would leave two histories, as above. The command [narrows that window](reform-after-standstill.md), and cannot close it.
 
 **Tried.** `recover` refuses if any node that it reaches is [in touch with the others](recover-overrules-live-leader.md). The losing side writes its state to `aside/` if there is room.
 [The record of each node's progress](recovered-copy-overrules-cluster.md) lets the majority win if the survivor was an old copy, but says nothing against one that was current.
 
 **What to do.** Make sure that the missing nodes are down before you confirm, and keep them so until `larch status` shows every range served.
 
-**Test.** The scenarios `known-issue-majority-behind-a-cut` and `known-issue-survivor-pauses-after-deciding` are expected to fail.
+**Test.** The scenario `known-issue-given-up-majority-takes-writes` is expected to fail.
 
 **Found by.** Mending other bugs.
 

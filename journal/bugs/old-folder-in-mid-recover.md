@@ -12,5 +12,5 @@ folder, from an older build that was made to exit at that step, kept the write a
 
 **Test.** `TestAReplicaTakesOverTheLogThatRecoverWasHandingIt`.
 
-**Not covered.** If the rest of that log has a split, the folder is still refused, and left as it is. The older build applied such
-a split by a rule that is gone.
+**A split in the rest of that log** was refused at first, since the older build applied it in spite of its epoch, by a rule that had gone. Entries of format 8 name themselves, so that rule now holds for them alone.
+The refusal had also missed a folder whose log had been handed over, but whose split had not been saved. `TestARecoveredRangeCarriesOutTheSplitsInTheLogThatItTakesOver` has real logs of that format, under descriptors that the test reforms.

@@ -6,9 +6,15 @@
 
 **Cause.** Nodes without the plan were named only if they [outnumbered the rest](abandoned-plan-gives-up-majority.md), or if [every key was served](recover-leaves-nodes-frozen.md). Otherwise they counted as absent.
 
-**Fix.** The refusal names both sides, and says which to stop in order to keep the keys. What the command decides is unchanged.
+**First fix.** The refusal named both sides, and said which to stop. But if each side had the only replica of some keys, no run kept both. And if one side had every key, the command proposed to give up the frozen nodes.
 
-**Test.** The scenario `recover-names-frozen-holders`.
+**Fix.** A run that needs a new lineage takes those nodes back: they freeze, report and save the plan like any survivor. The plan keeps no range. It founds each from the best replica on either side, and says that each may lack writes.
+Ranges that the earlier plan founded are of a later generation, and so outrank what they replaced.
 
-**What is left.** If the others have some replica of every key, the command still proposes to give up the frozen nodes, and lists the keys at risk. Their folders must then be emptied, though their logs advise another run.
-If each side has the only replica of some keys, no run keeps both.
+**Wrong guess.** We first meant to keep the ranges that have a majority. But a node that missed the plan can have a stale parent which that plan would have erased. It would apply its split, and make a child that overlaps a founded range.
+
+**Cost.** Every range is copied again to the replicas that were not level, and tokens are revoked as after any loss of the directory.
+
+**Test.** The scenario `recover-takes-back-frozen-holders`.
+
+**What is left.** The command still asks which side is wanted if the nodes without the plan are the more and have every key, since they may have served since. If every key is served without the others, they stay frozen, and are named.

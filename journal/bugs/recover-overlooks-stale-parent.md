@@ -13,6 +13,7 @@ And a range that has no other replica is reformed around a removed one.
 
 **Cost.** None.
 
-**What is left.** A node that hears of its removal before `recover` is run erases the replica, as ever.
+**What is left.** A node that hears of its removal now keeps the replica until other nodes are seen to serve all its keys, or offer it a later state of them. If all those are lost afterwards, it is gone.
+Up to the erasure, that history is the same as any move that ends well, and a move must free its space.
 
 **Tried and failed.** Carving only removed replicas: the one that was behind became that only as the parent was reformed, and was erased before the second round.

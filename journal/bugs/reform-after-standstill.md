@@ -16,4 +16,8 @@ The survivor woke, and reformed some fifty ranges that had leaders. About 2,500 
 **What is left.** A node that stands still between the decision and its saving can tell nobody to wait. Members that return then are [behind a cut](majority-behind-a-cut.md), for all they can tell.
 The review's case still lost writes in 3 runs of 14, to between one and eight ranges. One of those runs was traced, and every such decision came before the pause.
 
+**Narrowed since.** The command [looks again](recover-commits-past-returned-nodes.md) once the plan is saved, and abandons it if a node has returned. After the commit, it freezes any given-up node that answers while the survivors restart.
+The scenario `recover-freezes-nodes-that-return-late` lost a write without that. Two gaps remain: a survivor that stands still between the last look and its answer to the commit, and a node that serves before the next survey has found it.
+Another look would only move the first. Either needs a machine to start that the operator has said is off.
+
 **Tried and failed.** By reading: only to refuse would fail a rightful command that is run just after the survivor's start.

@@ -13,4 +13,5 @@ From 5 to 10 of 20 ranges lost their majority, in 3 runs of 3.
 
 **Cost.** A rightful node that nobody hears, and that knows more than the seed, is shown as not answering. `larch recover` asks for itself, and is unchanged.
 
-**Not covered.** Two copies that hear each other, or one whose directory is no further than the cluster's. Make staging clusters [with `larch export` and `larch import`](copies-come-home.md).
+**Since mended.** Copies that hear each other, or whose directory is no further than the cluster's, count as absent too: no chain of heartbeats joins them to the cluster, and its nodes [dispute their history](copies-come-home.md).
+`TestTheVerbsAskNoCopiesThatHearEachOther` has both.

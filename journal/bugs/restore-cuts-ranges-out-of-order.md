@@ -24,6 +24,18 @@ For those, one of the two histories must lose. We next trusted the labels, which
 **Format 9** now guesses neither way. If the labels and logical time agree around the time, or disagree by at most 5 ms, the restore cuts at one logical time.
 Otherwise it refuses that time, and names the dates of the stretches on either side, at which it can cut by logical time.
 
+**Why those stay open.** In each pair the archive has the same bytes, since no node learns who sent a command, or what that caller had seen. A and B are on different ranges, and the restore is to 100.
+
+| Case | One history | The other |
+|---|---|---|
+| Clocks that differ by less than can be measured. A is labelled 100.2 and B 99.9. | A's leader's clock is fast. One caller sent A, and then B. To keep B alone breaks that caller's order. | The clocks are right, and two callers sent them. B was confirmed before 100, so to leave it out loses a write. |
+| Format 9. A has logical time 1 and is labelled 101, and B has 2 and is labelled 97. | A's leader's clock is 5 ms fast, and one caller sent A and then B. | The clocks are right, and A's leader's logical time lags. B was confirmed 3 ms before the time. |
+
+To keep A too would restore a write from after the time, which may be the mistake that the restore is to undo. To refuse, as format 9 does beyond 5 ms, sends the operator to a stretch's end, up to two seconds earlier.
+
+Two cures need no token, and neither was built. A node could hold each answer back for the clocks' error, but only synchronised clocks bound that. Or a backup could stop all ranges' writes until each has marked a cut.
+Then one range without a majority would stop the rest, every two seconds, and only those cuts could be restored.
+
 **Cost.** Three small calls to each node every two seconds, and 16 bytes a stretch.
 
 **Test.** TestACutoffKeepsOneCallersOrderThoughWallClocksDiffer, TestTheSkewIsReadFromEveryNode, TestACutoffLeavesOutWhatIsLateAndWhatRestsOnThat and
