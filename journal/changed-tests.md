@@ -739,3 +739,11 @@ The review did not read the deleted tests of the Go client's former cart API, th
 |---|---|---|
 | Scenario `formats-are-skipped`, and the test of which Go clients a stream serves | Each moves up by one release. The scenario still begins in format 9, and so skips two formats. | A build speaks only with the one before it. |
 | The story of a guarded stock-take on a key with a shortfall, in `rules.TestStories` | The guard that passes is `on_hand` less the shortfall, and plain `on_hand` is a `MISMATCH`. | [The old guard missed a sale](bugs/stock-take-erases-till-sale.md). |
+
+## Restores and parted recoveries, since 377cd68f
+
+| Test | What changed | Why |
+|---|---|---|
+| Scenario `recover-names-frozen-holders` | It is now `recover-takes-back-frozen-holders`, and expects both sides' counts where it expected a refusal. | [The bug is mended](bugs/recover-ignores-frozen-half.md). |
+| `TestAFolderIsRefusedIfARecoveryHadYetToTakeOverItsLog` | A test that the split is carried out replaces it. | [Such a folder opens](bugs/old-folder-in-mid-recover.md). |
+| `TestKnownIssueARestoreIntoASkipLeavesHoldsLate` | `TestARestoreIntoASkipLeavesEachHoldItsTime` replaces it, and runs the restored range through the skip. | [The deadlines stay moved](bugs/restore-into-skip-lengthens-holds.md), and the clock gains later. |
