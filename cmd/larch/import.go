@@ -251,12 +251,7 @@ func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 	if len(keys) > 0 {
 		fmt.Fprintf(os.Stderr, "splitting off %s ahead of the data\n", plural(len(keys), "range"))
 	}
-	err = splitAndSpread(ctx, operator, keys, operator.AwaitReplicas)
-	if errors.Is(err, adminclient.ErrNoLeader) && c.Ranges == 0 { // the rows can reach that leader through other nodes
-		fmt.Fprintf(os.Stderr, "%v. Ranges will split as they grow\n", err)
-		return nil
-	}
-	return err
+	return splitAndSpread(ctx, operator, keys, operator.AwaitReplicas)
 }
 
 // rangeStarts returns the first key of every range, in order.

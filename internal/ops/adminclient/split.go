@@ -17,8 +17,8 @@ import (
 // errPreparing counts as progress. A range with very many open carts needs longer for a split than a call lasts.
 var errPreparing = errors.New("a range is readying its carts for a split")
 
-// ErrNoLeader is why a split is not done that could not even be asked for.
-var ErrNoLeader = errors.New("its range has no leader that answers here; see larch status")
+// errNoLeader is why a split is not done that could not even be asked for.
+var errNoLeader = errors.New("its range has no leader that answers here; see larch status")
 
 // Split makes each key the start of a range, and returns once all those ranges
 // have leaders. A key that starts one already is no mistake, so it can be run again.
@@ -50,7 +50,7 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 		if len(pending) < before {
 			progress, obstacle = time.Now(), nil
 		} else if time.Since(progress) > c.ProgressTimeout {
-			obstacle = cmp.Or(obstacle, ErrNoLeader)
+			obstacle = cmp.Or(obstacle, errNoLeader)
 			return fmt.Errorf("%d splits are not done, the first at %q: %w", len(pending), pending[0], obstacle)
 		}
 		if splitting := size(round); len(stops) > 0 && splitting >= stops[0] && len(pending) >= 3*splitting {
