@@ -47,6 +47,10 @@ From each with a working majority, the range must come to rest with no broken me
 One state has no step that keeps every working voter: two of four voters in one region, and the fourth emptied, with no other node in its region. Dropping the empty one gives a region the majority, and its node can have
 a new replica only once the old is out. We let one of the pair step down with it. For that time the range has two copies in two regions, as any range of three has while it is rebuilt.
 
+Our first `widen` let any range that fell short of its demand grow on to any nodes. In one of 600 random trials, a range that was leaving its region while it grew to five took two nodes of one other region, since the third
+had only just come back. It was no worse off, but those copies bought nothing. A range with three voters now grows only to where it belongs.
+It also replaced any dead voter that was draining. Another trial showed that a zone's brief outage during an ordinary drain then gave a second zone the majority. That now takes `--survive-less`.
+
 ## Not done
 
 In two regions, copysets are spread over regions before zones. If one region has all its nodes in one zone, that zone can have a majority that another choice would have avoided. The demand then leaves zones out, and status has a warning.

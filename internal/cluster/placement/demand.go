@@ -64,11 +64,7 @@ func (l *Layout) countIn(nodes Copyset, region string) (n int) {
 // mayVote reports whether r may have these voters next. Once a range meets the binding part of its demand, no step
 // undoes that. A range that is short of voters is held to that too.
 func (l *Layout) mayVote(r *Range, voters Copyset) bool {
-	return keeps(l.survivability.DemandOf(r.Descriptor).Binding(), r, voters)
-}
-
-// keeps reports whether some voters meet a demand, or r's own do not meet it either.
-func keeps(d directory.Demand, r *Range, voters Copyset) bool {
+	d := l.survivability.DemandOf(r.Descriptor).Binding()
 	return d.Check(voters) == nil || d.Check(r.StayingVoters()) != nil
 }
 

@@ -183,6 +183,25 @@ func TestNoStepGivesARegionTheMajority(t *testing.T) {
 	}
 }
 
+func TestARangeThatLeavesItsRegionWaitsForACopysetToGrow(t *testing.T) {
+	v := wholeView(published(regionalFleet(5, 3, 1, 2)), 1)
+	v.Nodes[2].Closed = true // the only node of its region
+	if inEast := (Copyset{1, 4, 6}); !slices.Equal(v.Destination(under(0, inEast)), inEast) {
+		t.Errorf("the range would go to %v", v.Destination(under(0, inEast)))
+	}
+}
+
+func TestADrainThatMeetsAnOutageGivesUpAZoneOnlyIfThatIsMeant(t *testing.T) {
+	for isMeant, want := range map[bool]Copyset{false: {2, 3, 4}, true: {2, 3, 5}} {
+		drain := func(n *directory.Node) { n.State, n.Dispensable = directory.Draining, isMeant }
+		v := wholeView(published(altered(fleetOf(3, 2, 2, 1), 4, drain)), 2)
+		v.Nodes[1].Down, v.Nodes[4].Down = true, true // their whole zone
+		if to := v.Destination(under(0, Copyset{2, 3, 4})); !slices.Equal(to, want) {
+			t.Errorf("the range would go to %v, want %v", to, want)
+		}
+	}
+}
+
 // With one replica in each region, only moves can even out what the nodes of a home lead.
 func TestTheNodesOfEachHomeLeadAlike(t *testing.T) {
 	f := ruled(regionalFleet(3, 4, 4, 4), homeIn("east"), homeIn("central"), homeIn("west"))

@@ -49,8 +49,8 @@ func (v *View) Destination(r *Range) Copyset {
 // have one copy for as long as every copyset has a node that is away. A voter is as good as lacking if it is down, and
 // an operator wants it gone.
 //
-// If the others are no majority of what r should have, or an operator waits, a worse place is better than none.
-// Otherwise r can wait for the copysets to be mended, and gives up no part of its demand.
+// If the others are no majority of what r should have, or the operator has accepted that, a worse place is better than
+// none. Otherwise r can wait for the copysets to be mended, and gives up no part of its demand.
 func (v *View) widen(r *Range) Copyset {
 	widest, demand := r.StayingVoters(), v.survivability.DemandOf(r.Descriptor)
 	isGivenUp := func(id keyspace.NodeID) bool {
@@ -58,9 +58,12 @@ func (v *View) widen(r *Range) Copyset {
 		return v.down(id) && entry.State != directory.Active && len(v.Of(id)) == 0
 	}
 	voters := slices.DeleteFunc(r.StayingVoters(), isGivenUp)
-	if len(voters) <= v.Fleet.Replicas/2 || len(voters) < len(widest) {
+	isDispensable := func(id keyspace.NodeID) bool { entry, _ := v.Fleet.Node(id); return entry.Dispensable }
+	if len(voters) <= v.Fleet.Replicas/2 || slices.ContainsFunc(widest, isDispensable) {
 		demand = demand.Binding()
 	}
+	// A range that can bear a failure already grows only to where it belongs, even if it is not there now.
+	mayFallShort := (len(voters) < 3 || len(voters) < len(widest)) && demand.Check(widest) != nil
 	fewest := min(len(widest), v.Fleet.Replicas)
 	for wider := voters; len(wider) < v.Fleet.Replicas; {
 		id := v.bestAddition(r, wider)
@@ -69,7 +72,8 @@ func (v *View) widen(r *Range) Copyset {
 		}
 		// No range grows to four voters: see fewestVoters.
 		wider = with(wider, id)
-		if (len(wider) == fewest || len(wider) > fewest && len(wider) != 4) && keeps(demand, r, wider) {
+		isEnough := len(wider) == fewest || len(wider) > fewest && len(wider) != 4
+		if isEnough && (mayFallShort || demand.Check(wider) == nil) {
 			widest = wider
 		}
 	}

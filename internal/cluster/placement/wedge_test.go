@@ -41,7 +41,7 @@ func TestRepairNeverWedges(t *testing.T) {
 				region, zone, _ := strings.Cut(place, "/")
 				zone, isDraining := strings.CutSuffix(zone, "-")
 				if f = joined(f, zone); isDraining {
-					f.Nodes[len(f.Nodes)-1].State = directory.Draining
+					f.Nodes[len(f.Nodes)-1].State, f.Nodes[len(f.Nodes)-1].Dispensable = directory.Draining, true
 				}
 				f.Nodes[len(f.Nodes)-1].Region, states = region, states*parts
 			}

@@ -17,6 +17,7 @@ import (
 	"github.com/larchkv/larch/internal/server/core"
 )
 
+// Each layout keeps about 70 MiB until the process ends, so try many in batches, with -run.
 var survivalSeeds = flag.Uint64("survival-seeds", 8, "how many layouts the test of survival tries")
 
 var (

@@ -59,7 +59,7 @@ func setState(m *core.Member, turn directory.Turn, mayLessenSurvival bool, done 
 }
 
 // checkDrain says why a node cannot be drained, which is also the first step of its removal. Otherwise it reports
-// whether the node must be marked as dispensable, because placement would keep it for what ranges are to survive.
+// whether the node is to be marked as dispensable.
 func checkDrain(d *directory.Directory, leaver keyspace.NodeID, mayLessenSurvival bool) (isDispensable bool, _ error) {
 	fleet, others := d.Fleet(), 0
 	for _, n := range fleet.Nodes {
@@ -75,18 +75,16 @@ func checkDrain(d *directory.Directory, leaver keyspace.NodeID, mayLessenSurviva
 	loss := fleet.CheckLeaving(leaver)
 	isMember := func(r *keyspace.Descriptor) bool { _, is := r.On(leaver); return is }
 	switch {
-	case loss == nil:
-		return n.Dispensable, nil
-	case n.Gone && !slices.ContainsFunc(d.Ranges(), isMember): // ranges have lost that survival already
+	case n.Dispensable || mayLessenSurvival && d.Formats().Active >= formats.V12:
+		return true, nil
+	case loss == nil || n.Gone && !slices.ContainsFunc(d.Ranges(), isMember): // ranges have lost that survival already
 		return false, nil
 	case !mayLessenSurvival:
 		return false, loss
-	case placement.WouldSpare(fleet, leaver):
-		return false, nil
-	case d.Formats().Active < formats.V12:
+	case !placement.WouldSpare(fleet, leaver):
 		return false, directory.ErrDispensableNeedsUpgrade
 	}
-	return true, nil
+	return false, nil
 }
 
 // overruled returns an objection, unless it is only that ranges would survive less, and the operator means that.
