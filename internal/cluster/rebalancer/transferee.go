@@ -40,6 +40,8 @@ func (r *receiver) answerOffer(from keyspace.NodeID, o message) message {
 	}
 	if answer.yes && !r.prepare(o.rangeID, lead) {
 		answer.kind = preparing
+	} else if answer.yes {
+		r.cfg.Host.ExpectCalls(o.weight[placement.Rate])
 	}
 	return answer
 }
@@ -63,9 +65,8 @@ func (r *receiver) isPressed(id keyspace.NodeID) bool {
 }
 
 // isForBalance reports whether a leadership is offered only for the sake of balance, and so must be paid for.
-// One that relieves a pressed node is not, or a node that had spent its budget would stay idle beside an overload.
 func (r *receiver) isForBalance(from keyspace.NodeID, o message) bool {
-	if isScattered := o.yes; isScattered || r.isStopping(from) || r.isPressed(from) {
+	if isScattered := o.yes; isScattered || r.isStopping(from) {
 		return false
 	}
 	status, isHeld := r.cfg.Host.Replica(o.rangeID)
