@@ -15,6 +15,8 @@
 A collision, or an earlier release's record, only makes the undo skip a key, and name it.
 
 **Cost.** Up to 5.5 KB more in each import's record, which was about 0.6 KB. The importer reads again the blocks in which a start changes.
+Two million rows, with one node and the importer on three cores of a busy machine, alternated three times: a first load took 2.0 to 2.3 s with 377cd68f and 1.9 to 2.0 s now.
+A second took 1.8 to 1.9 s, and now 1.9 to 2.0 s.
 
 **What remains.** A later file of over 1,024 rows still stands for other products that begin as its own do.
 
