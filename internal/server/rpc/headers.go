@@ -123,7 +123,7 @@ func (c *conn) begin(h *headerReader) {
 	switch {
 	case c.phase >= closing:
 	case err != nil:
-		c.writeStatus(h.stream, httpOK, statusOf(err), h.endsStream)
+		c.writeStatus(h.stream, httpOK, c.verdict(c.server.methods[h.get(":path")], c.in.cameBy, err), h.endsStream)
 	default:
 		if k.method.takesMany() {
 			k.serve(nil)
@@ -136,7 +136,7 @@ func (c *conn) begin(h *headerReader) {
 
 func (c *conn) admit(h *headerReader) (*Call, error) {
 	name := h.get(":path")
-	if err := c.judge(name, strings.TrimPrefix(h.get("authorization"), "Bearer ")); err != nil {
+	if err := c.judge(name, auth.BearerToken(h.get("authorization"))); err != nil {
 		return nil, err
 	}
 	m := c.server.methods[name]
