@@ -113,9 +113,9 @@ func TestCartsAllowsALostCartOnlyIfARecoveryFoundItChangingAndOnlyIfItSoldNothin
 		return command.Command{Op: command.CartReserve, N: version, M: 60_000, Value: string(line)}
 	}
 	commit, lost := command.Command{Op: command.CartCommit, N: 1}, command.Result{Code: command.Lost}
-	between := func(fromMillis, untilMillis time.Duration) Doubt {
-		from := fromMillis * time.Millisecond
-		return Doubt{DoubtFrom: from, LossFrom: from, LossUntil: untilMillis * time.Millisecond}
+	between := func(fromMillis, untilMillis int) Doubt {
+		from := time.Duration(fromMillis) * time.Millisecond
+		return Doubt{DoubtFrom: from, LossFrom: from, LossUntil: time.Duration(untilMillis) * time.Millisecond}
 	}
 	whileChanging := between(2500, 2600)
 	for _, c := range []struct {
