@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -18,9 +20,11 @@ func TestAnImportGoesOnWithoutTheSplitsThatNobodyAskedFor(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer source.Close()
+	noLarch := httptest.NewServer(http.NotFoundHandler())
+	defer noLarch.Close()
 	for _, ranges := range []int{0, 2} {
 		verb := importCmd{Ranges: ranges}
-		verb.Addr = addresses{"127.0.0.1:1"} // at which nothing listens
+		verb.Addr = addresses{noLarch.Listener.Addr().String()}
 		if err := verb.prepare(t.Context(), source); (err == nil) != (ranges == 0) {
 			t.Errorf("with --ranges %d: %v", ranges, err)
 		}

@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
@@ -76,10 +79,45 @@ func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
 	}
 }
 
+func TestKnownIssueAReaderThatQueuesTwoBatchesAndCrashesLosesTheFirst(t *testing.T) {
+	t.Parallel()
+	c, file := start(t, devcluster.Config{Nodes: 1}), filepath.Join(t.TempDir(), "cursor")
+	must(t, os.WriteFile(file, []byte(c.send("FEED.START", "k", "l")), 0o600))
+	follow := func() (*exec.Cmd, *os.File, *bufio.Reader) {
+		reader, writer, err := os.Pipe()
+		must(t, err)
+		follower, _ := c.followFeed(writer, "k", "l", "--cursor-file", file)
+		writer.Close()
+		t.Cleanup(func() { reader.Close() })
+		return follower, reader, bufio.NewReader(reader)
+	}
+	follower, reader, lines := follow()
+	for _, id := range []string{"first", "second", "third"} {
+		c.send("STOCK.ADD", "k", 1, id)
+		_, err := lines.ReadString('\n')
+		must(t, err)
+	}
+	reader.Close()
+	c.send("STOCK.ADD", "k", 1, "fourth")
+	follower.Wait()
+
+	_, _, lines = follow()
+	line, err := lines.ReadString('\n')
+	must(t, err)
+	var shown error
+	if !strings.Contains(line, "first") {
+		shown = errors.New("the first line, which the reader had only queued, is not given again")
+	}
+	knownissue.Expect(t, "follower-passes-undelivered-events", shown)
+}
+
 func TestAFollowerRefusesAnOutputThatConfirmsNothing(t *testing.T) {
 	t.Parallel()
+	unanswered, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer unanswered.Close()
 	var said strings.Builder
-	follower := exec.CommandContext(bounded(t), devtest.Binary(t), "feed", "follow", "--addr", "127.0.0.1:1",
+	follower := exec.CommandContext(bounded(t), devtest.Binary(t), "feed", "follow", "--addr", unanswered.Addr().String(),
 		"--cursor-file", filepath.Join(t.TempDir(), "cursor"))
 	if follower.Stderr = &said; follower.Run() == nil || !strings.Contains(said.String(), "cannot say whether") {
 		t.Errorf("a follower into %s says %q", os.DevNull, &said)

@@ -3,6 +3,7 @@ package bulk
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/larchkv/larch/internal/harness/knownissue"
@@ -49,4 +50,19 @@ func TestKnownIssueANewFileIsRefusedAfterARecovery(t *testing.T) {
 func TestKnownIssueACellOfSeveralLinesWithDecimalCommasIsRefused(t *testing.T) {
 	_, err := read(t, "sku,title,qty\nA,\"Weight: 1,5\nHeight: 2,5\",5\n", skuAndQty, testPieceBytes)
 	knownissue.Expect(t, "import-refuses-prices-in-multiline-cell", err)
+}
+
+func TestKnownIssueAnUndoSkipsAKeyThatBeginsLikeThoseOfALargeLaterImport(t *testing.T) {
+	t.Parallel()
+	const key = "s1/000500x"
+	s, others := openShop(t), catalogue("s1/", 2*maxKeyStarts)
+	s.importAll(take(t, "first", others+key+",1\n"), false)
+	s.importAll(take(t, "bad", key+",50\n"), false)
+	s.importAll(take(t, "other products", others), false)
+	undoImport(t, s, "bad")
+	var shown error
+	if !strings.Contains(s.export(), key+",1\n") {
+		shown = fmt.Errorf("%s keeps its wrong count, though no later import has it", key)
+	}
+	knownissue.Expect(t, "undo-skips-keys-of-no-later-import", shown)
 }
