@@ -117,8 +117,8 @@ func revoked(rec command.Record) (value string, isToken bool) {
 	return auth.Revoked(rec.Value), isValid && strings.HasPrefix(rec.Name, auth.RecordPrefix)
 }
 
-// mendAfter awaits the mend of the carts and says what it has done, if any recovery may have lost writes. That need not be
-// this run's, since an earlier one may have been interrupted before it came here.
+// mendAfter awaits the mend of the carts and says what it has done, if any recovery may have lost writes. That need not
+// be this run's, since an earlier one may have been interrupted before it came here.
 //
 // A node of an earlier release does not mend by itself. Beside one, this command does the work and records its end.
 func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error {

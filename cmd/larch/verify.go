@@ -21,7 +21,8 @@ type verifyCmd struct {
 	Timeout time.Duration `help:"How long to go on without progress, through elections and catching up." default:"15s"`
 
 	// MendCarts is off so that verify only reads, and no forgotten variable may turn it on. A cluster mends
-	// by itself, so turn it on when keys that lacked stock then have some. It has no gain to measure. See journal/carts-in-the-server.md.
+	// by itself, so turn it on when keys that lacked stock then have some. It has no gain to measure. See
+	// journal/carts-in-the-server.md.
 	MendCarts bool `help:"First release the stray lines of carts, and reserve again what carts lack." env:"-"`
 }
 

@@ -223,7 +223,7 @@ var causeTexts = [...]string{
 	Storage:     "the node's store is behind with compacting",
 	Unsettled:   "the range of one of the cart's lines is not answering",
 	Unreachable: "the node cannot be reached",
-	Mending:     "the cluster is still mending its carts after larch recover, so some keys may lack sales; see larch status",
+	Mending:     "the cluster is still mending its carts after larch recover, so some keys may lack sales",
 }
 
 // String explains c to a person.

@@ -7,8 +7,8 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 )
 
-// This file records that a recovery is unfinished. The ranges serve as soon as its plan is carried out, but its carts have
-// then yet to be mended. Whoever leads the directory does that while the record stands; see cartaudit.Mender.
+// This file records that a recovery is unfinished. The ranges serve as soon as its plan is carried out, but its carts
+// have then yet to be mended. Whoever leads the directory does that while the record stands; see cartaudit.Mender.
 
 const unfinishedName, mendReportName = "unfinished-recovery", "mend-report"
 

@@ -74,7 +74,8 @@ type cart struct {
 	sales                           [maxCartVersions + 1]uint8 // likewise of the part sales, by version
 	// These sales stay refused: those that found no cart, and the commits that came before their version.
 	beforeCart, beforeVersion argumentSet
-	// mismatched has the other commits that were refused. Each of these may keep its answer once another has sold the cart.
+	// mismatched has the other commits that were refused. Each of these may keep its answer once another has sold the
+	// cart.
 	mismatched argumentSet
 }
 

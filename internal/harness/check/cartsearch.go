@@ -232,7 +232,7 @@ func (s *cartSearch) looksLost(g guess) bool {
 		o := &s.ops[i]
 		isUndecided := s.pending&(1<<i) != 0 && (o.inDoubt() || o.Result.Code == command.Lost)
 		wasChanging := o.Command.Op.Grows() && isUndecided && g.state == command.CartOpen
-		maySell := o.Command.Op == command.CartCommit || o.Command.Op == command.CartSell || o.Command.Op == command.StockAdjust
+		maySell := slices.Contains([]command.Op{command.CartCommit, command.CartSell, command.StockAdjust}, o.Command.Op)
 		hadSold := s.doubt.MayBeOfFormat11 && maySell && g.sold != basket{}
 		if (wasChanging || hadSold) && s.doubt.precedesLoss(&o.Op) {
 			return true

@@ -136,17 +136,20 @@ func (f *forkedRecovery) anyRange() string { return fmt.Sprint(f.IntN(testRanges
 func (f *forkedRecovery) newOrder(number int) *forkOrder {
 	o := &forkOrder{name: fmt.Sprintf("%s/cart%d", world.Pick(f.World, f.forked, f.anyRange()), number)}
 	for k := range 2 {
-		o.keys = append(o.keys, fmt.Sprintf("%s/key%d-%d", world.Pick(f.World, o.name[:1], f.forked, f.anyRange(), f.anyRange()), number, k))
+		store := world.Pick(f.World, o.name[:1], f.forked, f.anyRange(), f.anyRange())
+		o.keys = append(o.keys, fmt.Sprintf("%s/key%d-%d", store, number, k))
 		f.do(o.keys[k], command.Command{Op: command.StockAdd, ID: "delivery", N: forkStock})
 	}
 	lines := func(first, second int64) string {
-		return string(command.AppendLines(nil, command.Line{Key: o.keys[0], Quantity: first}, command.Line{Key: o.keys[1], Quantity: second}))
+		both := []command.Line{{Key: o.keys[0], Quantity: first}, {Key: o.keys[1], Quantity: second}}
+		return string(command.AppendLines(nil, both...))
 	}
 	if f.Chance(0.2) {
 		o.steps = []command.Command{{Op: command.StockAdjust, Value: lines(-forkReserved, forkReserved)}}
 		return o
 	}
-	o.steps = []command.Command{{Op: command.CartReserve, N: 1, M: forkTTLMillis, Value: lines(forkReserved, forkReserved)}}
+	reserved := lines(forkReserved, forkReserved)
+	o.steps = []command.Command{{Op: command.CartReserve, N: 1, M: forkTTLMillis, Value: reserved}}
 	if f.Chance(0.4) {
 		o.steps = append(o.steps, command.Command{Op: command.CartSell, N: 2, Value: lines(forkPartSale, forkPartSale)})
 	}
@@ -185,7 +188,8 @@ func (f *forkedRecovery) advance(o *forkOrder, via *cluster.Machine) {
 	case o.sent == 0 || o.answer != nil:
 		o.sent++
 	case o.sent > last && !o.isTransfer() && f.Chance(0.5):
-		o.steps[last] = world.Pick(f.World, command.Command{Op: command.CartRelease}, command.Command{Op: command.CartCommit, N: int64(last)})
+		endings := []command.Command{{Op: command.CartRelease}, {Op: command.CartCommit, N: int64(last)}}
+		o.steps[last] = world.Pick(f.World, endings...)
 	}
 	o.answer, o.isUntouched, o.isWaiting = nil, false, true
 	hasEnded := false
@@ -253,7 +257,9 @@ func (f *forkedRecovery) loseMajority() {
 // recover runs larch recover, and lets the callers go on during the mend, whose leader may be killed.
 func (f *forkedRecovery) recover() {
 	survivors := []*cluster.Machine{f.victim, f.other}
-	o := &cluster.Operator{Options: recovery.Options{Silence: time.Second}, Reaches: func() []*cluster.Machine { return survivors }}
+	o := &cluster.Operator{
+		Options: recovery.Options{Silence: time.Second}, Reaches: func() []*cluster.Machine { return survivors },
+	}
 	hasEnded := false
 	f.Recover(o, func(err error) {
 		if hasEnded = true; err != nil {

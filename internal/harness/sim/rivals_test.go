@@ -9,7 +9,8 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 )
 
-// Each of some stores has the last of one product. A shopper in each wants them all, under a name in that store's range.
+// Each of some stores has the last of one product. A shopper in each wants them all, under a name in that store's
+// range.
 func TestOfRivalCartsExactlyOneIsFilled(t *testing.T) {
 	lines := func(keys []string, quantity int64) (encoded []byte) {
 		for _, key := range keys {
@@ -36,13 +37,14 @@ func TestOfRivalCartsExactlyOneIsFilled(t *testing.T) {
 				var keys []string
 				for store := range 2 + race%4 {
 					keys = append(keys, fmt.Sprintf("%d/product%d", store, race))
-					expectOne(t, c, command.Request{Key: keys[store], Commands: []command.Command{{Op: command.StockAdd, ID: "1", N: 1}}})
+					delivery := []command.Command{{Op: command.StockAdd, ID: "1", N: 1}}
+					expectOne(t, c, command.Request{Key: keys[store], Commands: delivery})
 				}
 				var answers []string
 				for store := range keys {
-					ownFirst := slices.Concat(keys[store:], keys[:store])
+					name, ownFirst := fmt.Sprintf("%d/cart%d", store, race), slices.Concat(keys[store:], keys[:store])
 					c.client.Submit([]*command.Call{{
-						Request: command.Request{Key: fmt.Sprintf("%d/cart%d", store, race), Commands: []command.Command{order(ownFirst)}},
+						Request: command.Request{Key: name, Commands: []command.Command{order(ownFirst)}},
 						Caller: command.CallerFunc(func(call *command.Call) {
 							if call.Status != command.Done {
 								c.Failf("race %d: %v", race, call.Status)

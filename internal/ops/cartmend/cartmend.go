@@ -1,4 +1,5 @@
-// Package cartmend is the operator's mend of carts: it brings their lines back to what their records say, and names them.
+// Package cartmend is the operator's mend of carts: it brings their lines back to what their records say, and names
+// them.
 //
 // A cluster mends by itself after a recovery (see cartaudit.Mender). This package then says what was done, and tries
 // again the lines that lacked stock. It does the whole work only beside nodes of an earlier release.

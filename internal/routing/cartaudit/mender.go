@@ -14,15 +14,17 @@ import (
 
 // This file is the mend that follows a recovery which may have lost writes. It is the cluster's own work.
 //
-// The recovery's plan leaves a record in the directory, and whoever leads the directory mends for as long as that stands.
-// A mend is safe to repeat, so a new leader simply begins again. Meanwhile no tick is added, so no range forgets a record
-// or a sale, and leaders refuse the commands for which command.Op.AwaitsMend holds.
+// The recovery's plan leaves a record in the directory, and whoever leads the directory mends for as long as that
+// stands.
+// A mend is safe to repeat, so a new leader simply begins again. Meanwhile no tick is added, so no range forgets a
+// record or a sale, and leaders refuse the commands for which command.Op.AwaitsMend holds.
 //
 // Invariant: when the record is cleared, every key has made each sale that a record has kept, every record that lacks
 // a sale is lost, and no record has such a sale or a check still on its way.
 
 const (
-	// mendWalkers is how many ranges are mended at a time. Each has up to a page of reads on its way, which go before callers'.
+	// mendWalkers is how many ranges are mended at a time. Each has up to a page of reads on its way, which go before
+	// callers'.
 	mendWalkers = 4
 	// mendPause lets a mend's writes arrive before its page is audited again.
 	mendPause = 50 * time.Millisecond
@@ -217,7 +219,8 @@ func (w *walker) take(found Findings) {
 	})
 }
 
-// review returns what is pending once the lines that are due have been mended, and the lines that are given up as short.
+// review returns what is pending once the lines that are due have been mended, and the lines that are given up as
+// short.
 //
 // Traffic makes new unclear lines and busy records for ever. What a recovery has left is there from the first audit on.
 func (w *walker) review(found Findings) (pending map[cartLine]attempts, due, short []Difference, isDone bool) {

@@ -9,8 +9,8 @@ import (
 // maxReportBytes bounds a Report, which every node keeps with its copy of the directory.
 const maxReportBytes = 32 << 10
 
-// Report is the lines that a mend has found to differ, for `larch recover` to name. The carts that are lost need no place
-// in it, since their records say so.
+// Report is the lines that a mend has found to differ, for `larch recover` to name. The carts that are lost need no
+// place in it, since their records say so.
 type Report struct {
 	Differences []Difference
 	// IsCutShort says that there were more. The log of the node that mended them has those.

@@ -8,10 +8,12 @@ import (
 
 // This file decides whether a change that has yielded its units is to begin again; see carts.Record.IsYielding.
 //
-// It is, if the keys that were short now have enough. Its rival then sees the same, and both would collide again. So each
-// first waits for a random part of the time that its attempt took, and reads once more. The later one finds the units gone.
+// It is, if the keys that were short now have enough. Its rival then sees the same, and both would collide again. So
+// each first waits for a random part of the time that its attempt took, and reads once more. The later one finds the
+// units gone.
 
-// maxRetries bounds the attempts of one change under one leader. Two rivals collide so often about once in a billion races.
+// maxRetries bounds the attempts of one change under one leader. Two rivals collide so often about once in a billion
+// races.
 // It ends the change of a cart whose line holds less than its record says, for which the reads always seem enough.
 const maxRetries = 12
 

@@ -83,7 +83,8 @@ func (s service) ReportMend(ctx context.Context, _ *adminpb.Empty) (*adminpb.Men
 	if err != nil {
 		return nil, err
 	}
-	return &adminpb.MendReport{Unfinished: m.Directory.RecoveryIsUnfinished(), Found: []byte(m.Directory.MendReport())}, nil
+	isUnfinished := m.Directory.RecoveryIsUnfinished() // first, so that a finished mend's report is whole
+	return &adminpb.MendReport{Unfinished: isUnfinished, Found: []byte(m.Directory.MendReport())}, nil
 }
 
 func (s service) MendCarts(ctx context.Context, request *adminpb.CartMendRequest) (*adminpb.Empty, error) {

@@ -54,8 +54,8 @@ func (m *Member) learnOfMend() {
 	m.mender.Wake()
 }
 
-// keepsTicks reports whether the node is to advance the ticks. They stand still from the loss of a range's majority until
-// any recovery has been mended. So no range forgets a cart of which that one may have lost a part.
+// keepsTicks reports whether the node is to advance the ticks. They stand still from the loss of a range's majority
+// until any recovery has been mended. So no range forgets a cart of which that one may have lost a part.
 func (m *Member) keepsTicks() bool {
 	return m.leadsDirectory() && !m.Directory.RecoveryIsUnfinished() && !m.seesRangeWithoutMajority()
 }

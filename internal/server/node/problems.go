@@ -79,7 +79,7 @@ func recoveryCheck(m *core.Member) problem.Check {
 	return problem.Check{
 		Kind:    "recovery-unfinished",
 		Why:     "keys may lack sales that their carts have made, since the mend after larch recover has not finished",
-		Advice:  "it goes on by itself while every range has a leader; stock-takes, imports, part sales, exports and backups wait",
+		Advice:  "it ends by itself if every range has a leader; stock-takes, part sales, exports and backups wait",
 		Present: m.Directory.RecoveryIsUnfinished,
 	}
 }

@@ -17,9 +17,9 @@ import (
 
 // This file makes the first state of the ranges that a recovery founds on a replica.
 //
-// Invariant: doubt begins at the last entry that is known to be committed. The rest of the log, its tail, is applied too,
-// since it may have been acknowledged. But it may instead be a fork, and a leader that has slept dates it long after the
-// writes that are lost. So neither the gap nor the floor takes its time from the tail.
+// Invariant: doubt begins at the last entry that is known to be committed. The rest of the log, its tail, is applied
+// too, since it may have been acknowledged. But it may instead be a fork, and a leader that has slept dates it long
+// after the writes that are lost. So neither the gap nor the floor takes its time from the tail.
 
 // A Piece is a new range that takes some keys of a dissolved one.
 type Piece struct {

@@ -10,13 +10,15 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
-// recoveredFromFork returns a node whose only range goes on from some writes, of which the tail is not known to be committed.
+// recoveredFromFork returns a node whose only range goes on from some writes, of which the tail is not known to be
+// committed.
 func recoveredFromFork(t *testing.T, committed, tail func(*node)) *node {
 	leader, survivor := newNode(t, 1<<20).switchedTo(formats.V12), newNode(t, 1<<20)
 	committed(leader)
 	d, known := leader.machines[0].Meta().Range, leader.machines[0].Meta().Applied.Index
 	tail(leader)
-	piece := Piece{Descriptor: &keyspace.Descriptor{ID: 8, Epoch: keyspace.Generation(1).First()}, LostIn: 1, Committed: known}
+	founded := &keyspace.Descriptor{ID: 8, Epoch: keyspace.Generation(1).First()}
+	piece := Piece{Descriptor: founded, LostIn: 1, Committed: known}
 	must(t, survivor.machines[0].Dissolve(leader.logs[d.ID], []Piece{piece}, 1))
 	must(t, survivor.env.Store.Flush())
 	survivor.now = leader.now
@@ -36,8 +38,9 @@ func TestALostSaleIsNotMadeOnTopOfALaterStockTakeOfTheTail(t *testing.T) {
 			}
 		})
 		sale := carts.Write{Step: soldAt, SoldAt: soldAt, Sell: 3}
+		late := command.Command{Op: command.CartLine, ID: "cart", Value: string(sale.Append(nil)), N: command.SaleIsLate}
 		for range 2 {
-			n.send(n.request("k", command.Command{Op: command.CartLine, ID: "cart", Value: string(sale.Append(nil)), N: command.SaleIsLate}))
+			n.send(n.request("k", late))
 			n.expect(n.request("k", counts), want)
 		}
 	}

@@ -95,14 +95,16 @@ func (m *Machine) changesSince(key string, after command.LogicalTime, id string)
 	return since, cmp.Or(err, malformed)
 }
 
-// recountMemo, in place of a cart's name, is that of the memo in which a key has the time of its last recount in a tail.
+// recountMemo, in place of a cart's name, is that of the memo in which a key has the time of its last recount in a
+// tail.
 const recountMemo = ""
 
 // isRecountedSinceSale reports whether a key's count allows for a sale that a recovery may have lost.
 //
-// From format 12 no stock is taken until the mend has finished, so only one in the survivor's tail can. If that is no fork,
-// it came before every lost write. But if it is later than the sale's decision, the two were under way together, and either
-// order is right. If it is a fork, then it was never confirmed, and it allows for the sales that were decided before it.
+// From format 12 no stock is taken until the mend has finished, so only one in the survivor's tail can. If that is no
+// fork, it came before every lost write. But if it is later than the sale's decision, the two were under way together,
+// and either order is right. If it is a fork, then it was never confirmed, and it allows for the sales that were
+// decided before it.
 func (m *Machine) isRecountedSinceSale(key string, c *command.Command, soldAt command.LogicalTime) (bool, error) {
 	switch {
 	case m.meta.Format >= formats.V12:

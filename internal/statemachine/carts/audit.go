@@ -19,7 +19,8 @@ import (
 // the SoldAt. If the list is of one cart, and has a key in Expect, it has all that cart's sales of that key instead, each
 // with its Write as its Value, and with the N for a CartLine. Otherwise it also has the last sale that each key remembers of each cart, with Stock
 // set and its Recovery in N. Either kind of list has a LostItem for each record that
-// ShowsLostWrites. A list of lines whose ID is ListsAwaited also has an AwaitedItem for each record that a mend must await.
+// ShowsLostWrites. A list of lines whose ID is ListsAwaited also has an AwaitedItem for each record that a mend must
+// await.
 //
 // A CartPeek with an ID reads that cart's line on the request's key, and N is such a SoldAt, or zero. Otherwise it reads
 // what the request's cart says of the key in Value, and with an N it is Unsettled only if it still owes that sale.
@@ -59,14 +60,16 @@ func AwaitedItem(cart string) command.Item { return command.Item{Key: cart, Valu
 // IsAwaitedItem reports whether AwaitedItem made an item.
 func IsAwaitedItem(it *command.Item) bool { return it.Shortfall == 2 }
 
-// IsAwaitedByMend reports whether the record may yet change a count, or turn out to be lost, without any further command.
+// IsAwaitedByMend reports whether the record may yet change a count, or turn out to be lost, without any further
+// command.
 func (r *Record) IsAwaitedByMend() bool {
 	owesSale := slices.ContainsFunc(r.Items, func(it Item) bool { return it.Sell != 0 })
 	return !r.Settled() && (r.Checking || r.Adjustment || r.State.Ended() || owesSale)
 }
 
-// LateCopy returns one of the record's sales, as a CartList of one cart has it, for a mend to send again. The copy carries
-// the record's present doubt, so that a key which has made the same sale at another time does not make it again.
+// LateCopy returns one of the record's sales, as a CartList of one cart has it, for a mend to send again. The copy
+// carries the record's present doubt, so that a key which has made the same sale at another time does not make it
+// again.
 func (r *Record) LateCopy(encoded string) (string, error) {
 	w, err := DecodeWrite(encoded)
 	if r.Doubt != (Doubt{}) {

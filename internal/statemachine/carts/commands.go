@@ -125,9 +125,9 @@ func (r *Record) run(q *Request, at Moment) (command.Result, Verdict) {
 // Sells reports whether the request is a commit or a part sale.
 func (q *Request) Sells() bool { return q.Op == command.CartCommit || q.Op == command.CartSell }
 
-// ForgetsRefusal reports, of a request that has been Answered, whether the record alone would give a repeat a wrong answer
-// although this copy was refused. A sale that has overtaken the reserve on which it depends would succeed. Any other
-// refusal stands by itself, since a version that has been passed never comes into force, and an ending is final.
+// ForgetsRefusal reports, of a request that has been Answered, whether the record alone would give a repeat a wrong
+// answer although this copy was refused. A sale that has overtaken the reserve on which it depends would succeed. Any
+// other refusal stands by itself, since a version that has been passed never comes into force, and an ending is final.
 // But the repeat of any commit would be a Conflict once another has sold the cart, as it still is before format 12.
 func (r *Record) ForgetsRefusal(q *Request, format formats.Version) bool {
 	mayBeOutdone := q.Op == command.CartCommit && format >= formats.V12

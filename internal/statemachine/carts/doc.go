@@ -30,7 +30,8 @@
 // below the largest count, so that no line can fail once it is committed.
 //
 // Lines that lie in their record's range can take their writes within its entry, and need not be stored; see local.go.
-// A change can choose its keys, by asking one after another; see source.go. Rival changes are not all refused; see yield.go.
+// A change can choose its keys, by asking one after another; see source.go. Rival changes are not all refused; see
+// yield.go.
 //
 // The package's test visits every state of small instances of this protocol.
 package carts

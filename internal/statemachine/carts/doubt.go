@@ -28,7 +28,8 @@ type Doubt struct {
 	Recovery keyspace.Generation
 	// FirstAfter and FirstRecovery are those of the record's first doubt, if this is a later one. What the first recovery
 	// has lost stays lost, and keys that the record has yet to meet may still show it.
-	// Only format 11 sets them. From format 12, After stays that of the first doubt, and Own has what the later ones spare.
+	// Only format 11 sets them. From format 12, After stays that of the first doubt, and Own has what the later ones
+	// spare.
 	FirstAfter    command.LogicalTime
 	FirstRecovery keyspace.Generation
 	Own           OwnSales
@@ -49,7 +50,8 @@ func (d Doubt) latest() command.LogicalTime {
 func (d Doubt) earliest() command.LogicalTime { return min(d.After, cmp.Or(d.FirstAfter, d.After)) }
 
 // Distrust tells a record that its range may have lost its later writes. A cart whose ending is committed has lost
-// nothing that matters, since it can decide nothing more. Any other begins a step that checks all its lines, and reports true.
+// nothing that matters, since it can decide nothing more. Any other begins a step that checks all its lines, and
+// reports true.
 //
 // The range must not have forgotten any record since d.After. So every later sale under this name is this cart's.
 func (r *Record) Distrust(d Doubt, at Moment) (checks bool) {
@@ -143,8 +145,8 @@ func (r *Record) Lose(d Doubt, at Moment) {
 	r.lose(at)
 }
 
-// ShowsLostWrites reports whether the cart is Lost, and is known to have existed. The release of an unknown name is Lost
-// too, but a person need look at that only if some key has sold for it.
+// ShowsLostWrites reports whether the cart is Lost, and is known to have existed. The release of an unknown name is
+// Lost too, but a person need look at that only if some key has sold for it.
 func (r *Record) ShowsLostWrites() bool { return r.Lost && (r.MayLackVersion || r.Tried != Version{}) }
 
 // endAsLost has a record that is Lost drop the sale that it disowns, and end if it is open.

@@ -10,12 +10,13 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
-// This file is for a record that took steps in its log's tail, which is the part that a recovery applies without knowing
-// it to be committed.
+// This file is for a record that took steps in its log's tail, which is the part that a recovery applies without
+// knowing it to be committed.
 //
 // The tail may hold acknowledged writes, so it cannot be dropped. It may instead be a fork, which the lost majority has
 // replaced by other writes, so it cannot be trusted. The record's doubt therefore begins where the tail begins, even
-// if the cart has ended since. The record keeps the tail's sales as its own, and its check puts the last of them to the keys:
+// if the cart has ended since. The record keeps the tail's sales as its own, and its check puts the last of them to the
+// keys:
 //
 //   - A key that lists the sale has made it, so the sale was committed.
 //   - A key that still holds the units, and has taken no later write, makes the sale now.

@@ -42,7 +42,8 @@ func (s *run) accept(o order) {
 	})
 }
 
-// eachFork visits each short history with each tail after each of its orders, and with key a back at each earlier moment.
+// eachFork visits each short history with each tail after each of its orders, and with key a back at each earlier
+// moment.
 func eachFork(format formats.Version, visit func(fork)) {
 	eachHistory(nil, quantities{}, 3, func(history []order) {
 		moments := []shop{newShop(format)}
@@ -76,7 +77,8 @@ func eachFork(format formats.Version, visit func(fork)) {
 						f.key = momentOrNil(moments, k)
 						isSale := tail.op == command.CartCommit || tail.op == command.CartSell
 						f.lostNothing = isSale && delay == notForked && place == len(history)-1 && f.key == nil
-						f.name = fmt.Sprintf("%v, with %v after %d orders and a delay of %d, and key a back at %d", history, tail, place, delay, k)
+						f.name = fmt.Sprintf("%v, with %v after %d orders and a delay of %d, and key a back at %d",
+							history, tail, place, delay, k)
 						visit(f)
 					}
 				}
@@ -122,8 +124,12 @@ func (s *run) auditAndMend(someKeys ...string) {
 		if r.State == command.NoCart {
 			r.Distrust(carts.Doubt{After: s.lostAfter, Recovery: s.recovery}, carts.Moment{Format: s.format})
 		}
-		sales := slices.DeleteFunc(s.salesOf(key), func(sale command.Item) bool { return r.Disowns(command.LogicalTime(sale.M)) })
-		isUnsold := slices.ContainsFunc(sales, func(sale command.Item) bool { return !shelf.MayHaveSold(command.LogicalTime(sale.M)) })
+		sales := slices.DeleteFunc(s.salesOf(key), func(sale command.Item) bool {
+			return r.Disowns(command.LogicalTime(sale.M))
+		})
+		isUnsold := slices.ContainsFunc(sales, func(sale command.Item) bool {
+			return !shelf.MayHaveSold(command.LogicalTime(sale.M))
+		})
 		if !isUnsold && shelf.Line.Held == r.Held(key) && r.KnowledgeOf(shelf.LastSale()) != carts.LacksSale {
 			continue
 		}
@@ -173,7 +179,8 @@ func TestAfterAForkEveryCartIsWholeOrLost(t *testing.T) {
 				}
 			}
 		})
-		if t.Logf("format %v: of %d runs, %d go wrong if the tail is trusted", format, runs, wrongIfTrusted); wrongIfTrusted == 0 {
+		t.Logf("format %v: of %d runs, %d go wrong if the tail is trusted", format, runs, wrongIfTrusted)
+		if wrongIfTrusted == 0 {
 			t.Error("the model cannot tell that a tail must not be trusted")
 		}
 	}

@@ -140,7 +140,8 @@ type Shelf struct {
 	// ListsSince, unless it is zero, says that the range may have lost sales, and that the key still remembers all that
 	// it has made of those which were decided from this time on.
 	ListsSince command.LogicalTime
-	// KeepsConfirmations says that the range keeps each empty line that has said yes to a write's Asked, as from format 12.
+	// KeepsConfirmations says that the range keeps each empty line that has said yes to a write's Asked, as from format
+	// 12.
 	KeepsConfirmations bool
 	// BarsHolds says that format 10 has kept single holds from the cart's name. The protocol only carries it.
 	BarsHolds bool

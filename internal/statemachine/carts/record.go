@@ -316,7 +316,8 @@ func (r *Record) Check() error {
 		return fmt.Errorf("a cart's versions or times are out of order: %+v", *r)
 	}
 	isAtWork := r.State == command.CartOpen && !r.Settled()
-	if r.Adopting && !isAtWork || r.Checking && r.Settled() || r.Lost && (!r.State.Ended() || r.Doubt == Doubt{}) || r.Embedded && !r.Settled() {
+	misfitsStep := r.Adopting && !isAtWork || r.Checking && r.Settled() || r.Embedded && !r.Settled()
+	if misfitsLoss := r.Lost && (!r.State.Ended() || r.Doubt == Doubt{}); misfitsStep || misfitsLoss {
 		return fmt.Errorf("a cart's flags do not fit its state: %+v", *r)
 	}
 	for i, it := range r.Items {

@@ -17,7 +17,8 @@ import (
 // Invariant: of changes that have refused each other, the last to give its units back finds the others' units free,
 // unless one of those has begun again. So they are not all refused.
 //
-// A change that holds nothing has been in nobody's way, and is refused at once. So is one that is decided within one entry.
+// A change that holds nothing has been in nobody's way, and is refused at once. So is one that is decided within one
+// entry.
 
 // IsYielding reports whether the record's step gives back the units of a change that has found a shortage.
 func (r *Record) IsYielding() bool { return r.Yield != "" }
@@ -28,7 +29,8 @@ func (r *Record) mayYield(n *Note, code command.Code, holdsUnits bool, at Moment
 	return at.Format >= formats.V12 && code == command.Insufficient && holdsUnits && !n.isOfOneEntry
 }
 
-// yield follows the choice of the lines that must go back. The Change stands, and so does each Want that is not a plan's.
+// yield follows the choice of the lines that must go back. The Change stands, and so does each Want that is not a
+// plan's.
 func (r *Record) yield(shortages []byte, at Moment) {
 	r.Step, r.Plan, r.Yield = at.Time, "", string(shortages)
 }

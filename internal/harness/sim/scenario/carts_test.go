@@ -169,7 +169,9 @@ func (s *story) lateNote(l line) string {
 
 func describeDifference(d cartaudit.Difference) string {
 	d.WrittenAt = 0
-	unset := strings.NewReplacer(" Unsold:false", "", " LostSale:false", "", " Ahead:false", "", " WasBusy:false", "", " WrittenAt:0", "")
+	unset := strings.NewReplacer(
+		" Unsold:false", "", " LostSale:false", "", " Ahead:false", "", " WasBusy:false", "", " WrittenAt:0", "",
+	)
 	return unset.Replace(fmt.Sprintf("\n%+v", d))
 }
 
