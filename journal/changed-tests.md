@@ -747,3 +747,10 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Scenario `recover-names-frozen-holders` | It is now `recover-takes-back-frozen-holders`, and expects both sides' counts where it expected a refusal. | [The bug is mended](bugs/recover-ignores-frozen-half.md). |
 | `TestAFolderIsRefusedIfARecoveryHadYetToTakeOverItsLog` | A test that the split is carried out replaces it. | [Such a folder opens](bugs/old-folder-in-mid-recover.md). |
 | `TestKnownIssueARestoreIntoASkipLeavesHoldsLate` | `TestARestoreIntoASkipLeavesEachHoldItsTime` replaces it, and runs the restored range through the skip. | [The deadlines stay moved](bugs/restore-into-skip-lengthens-holds.md), and the clock gains later. |
+
+## With the feed's follower
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestNoCrashOfAFollowerSpoilsALine` | Its consumer runs in a session of its own. The assertion is the same. | It would otherwise [be killed with its follower](bugs/follower-passes-undelivered-events.md). |
+| `FuzzExportedKey`, and a row of `TestADoubtfulFileIsRefusedWithItsLineAndCause` | **Looser.** An unquoted `'=1+1` under an export's header is read as an escaped key, and reported as tidied. | An export that a spreadsheet has saved has those bytes. |

@@ -99,9 +99,6 @@ func (c *feedFollowCmd) follow(ctx context.Context, cursor string) (err error) {
 	if errors.Is(err, client.ErrTrimmed) {
 		return c.explainTrimmed(ctx, cursor, err)
 	}
-	if err == nil && c.isToStream() && !readerLeavesWithin(0) {
-		return c.forgetLastBatch() // the reader has outlived this run, and has the lines
-	}
 	return err
 }
 

@@ -33,17 +33,16 @@ func confirmingOutput() (output, error) {
 	}
 	address, _ := unix.Getsockname(unix.Stdout) // nil unless it is a socket
 	_, isLocalSocket := address.(*unix.SockaddrUnix)
-	_, notTerminal := unix.IoctlGetWinsize(unix.Stdout, unix.TIOCGWINSZ)
 	switch {
 	case info.Mode().IsRegular():
 		return syncedFile{}, nil
 	case info.Mode()&fs.ModeNamedPipe != 0:
 		return stream{func() (int, error) { return rawconn.UnreadAt(uintptr(unix.Stdout)), nil }}, nil
-	case isLocalSocket, notTerminal == nil: // what has been written counts against the writer until it is read or shown
+	case isLocalSocket: // what has been written counts against the writer until it is read
 		return stream{func() (int, error) { return unix.IoctlGetInt(unix.Stdout, unix.TIOCOUTQ) }}, nil
 	}
 	return nil, errors.New("standard output cannot say whether events have been read, so the cursor could pass some " +
-		"that were not: send it to a file, a pipe, a terminal or a local socket, or give --exec")
+		"that were not: send it to a file, a pipe or a local socket, or give --exec")
 }
 
 // printer is standard output when there is no cursor to save.
@@ -61,8 +60,8 @@ func (syncedFile) deliver(_ context.Context, lines []byte) error {
 	return os.Stdout.Sync()
 }
 
-// stream is standard output that is a pipe, a terminal or a local socket. It tells that lines have been read, and not
-// that their reader has dealt with them.
+// stream is standard output that is a pipe or a local socket. It tells that lines have been read, and not that
+// their reader has dealt with them.
 type stream struct{ unreadBytes func() (int, error) }
 
 func (s stream) deliver(ctx context.Context, lines []byte) error {
@@ -103,11 +102,15 @@ func readerLeavesWithin(millis int) bool {
 type shellCommand string
 
 func (c shellCommand) deliver(ctx context.Context, lines []byte) error {
+	group, release, err := startMortalGroup()
+	if err != nil {
+		return err
+	}
+	defer release()
 	consumer := exec.CommandContext(ctx, "/bin/sh", "-c", string(c))
 	consumer.Stdout, consumer.Stderr = os.Stdout, os.Stderr
-	// An interrupt ends the shell's children too. They could otherwise deliver old events after a new run's.
-	consumer.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	consumer.Cancel = func() error { return syscall.Kill(-consumer.Process.Pid, syscall.SIGKILL) }
+	consumer.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
+	consumer.Cancel = func() error { return syscall.Kill(-group, syscall.SIGKILL) }
 	input, err := consumer.StdinPipe()
 	if err != nil {
 		return err
@@ -120,6 +123,24 @@ func (c shellCommand) deliver(ctx context.Context, lines []byte) error {
 		return fmt.Errorf("the command of --exec failed, so the cursor stays before its events: %w", err)
 	}
 	return nil
+}
+
+// startMortalGroup returns a process group that is killed if this process ends before release, whatever ends it.
+// A command that outlived its follower could deliver old events after a new run's.
+func startMortalGroup() (group int, release func(), _ error) {
+	watcher := exec.Command("/bin/sh", "-c", "read -r released || kill -KILL 0")
+	watcher.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	lifeline, err := watcher.StdinPipe()
+	if err != nil {
+		return 0, nil, err
+	}
+	if err := watcher.Start(); err != nil {
+		return 0, nil, err
+	}
+	return watcher.Process.Pid, func() { // both fail only if the group has been killed already
+		_, _ = io.WriteString(lifeline, "\n")
+		_ = watcher.Wait()
+	}, nil
 }
 
 // writeLines writes whole lines, in pieces that a pipe takes whole or not at all. So a reader is not left with half of

@@ -7,8 +7,9 @@
 **Fix.** The ending of a record's key is the only part that the nodes vouch for. An undo refuses a record whose bounds or cursor lie outside it, and changes no key outside those bounds, whatever else it reads.
 That ending could have a spreadsheet's guard which the keys lack, so it is now cut to what the keys really share.
 
-**Cost.** An earlier release's import cannot be undone if all its keys were guarded alike, as in `'17-A` and `'17-B`, or were padded alike and taken with `--exact-keys`.
+**The first fix refused honest records.** An independent review of it found that an import by 377cd68f of guarded codes, such as `'17-A` and `'17-B`, could no longer be undone.
+So the comparison leaves out apostrophes and padding. Two tokens whose prefixes differ in nothing else are therefore not kept apart here.
 
 **What remains.** A token can still make another store's undo skip keys and name them, by a false record or by deleting a true one. To disbelieve a later import could reverse a count that it had confirmed.
 
-**Tests.** `TestARecordSteersNoUndoBeyondTheKeysOfItsWriter` and `TestAnImportOfGuardedCodesCanBeUndone`.
+**Tests.** `TestARecordSteersNoUndoBeyondTheKeysOfItsWriter`, `TestAnUndoTakesTheEndingsThatFormat11GaveItsRecords` and `TestAnImportOfGuardedCodesCanBeUndone`.

@@ -219,8 +219,9 @@ func TestNoCrashOfAFollowerSpoilsALine(t *testing.T) {
 	c.send(adjustment...)
 	const event = `\{"key":"\d+",[^{\n]*\}\n`
 
+	// The consumer leaves the process group that is killed with its follower.
 	killer := fmt.Sprintf("dd bs=1 count=1 > %s; kill -9 $PPID; cat >> %[1]s; echo yes > %s", delivered, ended)
-	c.followFeed(os.Stdout, "--json", "--cursor-file", file, "--exec", killer)
+	c.followFeed(os.Stdout, "--json", "--cursor-file", file, "--exec", "exec setsid sh -c '"+killer+"'")
 	shows(t, contentOf(ended), "yes")
 	if got := contentOf(delivered)(); !strings.HasSuffix(got, "}\n") {
 		t.Errorf("the input of a consumer whose follower was killed ends in %q", got[max(0, len(got)-40):])

@@ -65,7 +65,7 @@ func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
 			t.Errorf("the follower succeeds without the reader of its %s", kind)
 		}
 
-		// The reader outlives the follower, so nothing is repeated.
+		// The reader outlives the follower. It may be about to die of the same interrupt, so one batch is repeated.
 		follower, reader = follow()
 		expect(reader, "first")
 		c.send("STOCK.ADD", kind, 1, "second")
@@ -73,8 +73,9 @@ func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
 		awaitCursor()
 		must(t, follower.Process.Signal(os.Interrupt))
 		must(t, follower.Wait())
-		c.send("STOCK.ADD", kind, 1, "third")
 		_, reader = follow()
+		expect(reader, "second")
+		c.send("STOCK.ADD", kind, 1, "third")
 		expect(reader, "third")
 	}
 }
@@ -152,21 +153,23 @@ func TestAFollowerFailsOnceItsClusterHasBeenReplaced(t *testing.T) {
 	}
 }
 
-func TestAnInterruptedFollowerEndsItsCommandsChildren(t *testing.T) {
+func TestAFollowersCommandAndItsChildrenEndWithIt(t *testing.T) {
 	t.Parallel()
 	c, file := start(t, devcluster.Config{Nodes: 1}), filepath.Join(t.TempDir(), "cursor")
 	must(t, os.WriteFile(file, []byte(c.send("FEED.START", "", "")), 0o600))
 	c.send("STOCK.ADD", "k", 1, "delivery")
-	reader, writer, err := os.Pipe()
-	must(t, err)
-	defer reader.Close()
-	follower, _ := c.followFeed(writer, "--cursor-file", file, "--exec", "(echo; sleep 60; echo survivor); true")
-	writer.Close()
-	_, err = reader.Read(make([]byte, 1))
-	must(t, err)
-	must(t, follower.Process.Signal(syscall.SIGTERM))
-	if rest, _ := io.ReadAll(reader); len(rest) > 0 { // which ends when no process has the pipe any more
-		t.Errorf("after the interrupt, the command's child printed %q", rest)
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		reader, writer, err := os.Pipe()
+		must(t, err)
+		defer reader.Close()
+		follower, _ := c.followFeed(writer, "--cursor-file", file, "--exec", "(echo; sleep 60; echo survivor); true")
+		writer.Close()
+		_, err = reader.Read(make([]byte, 1))
+		must(t, err)
+		must(t, follower.Process.Signal(signal))
+		if rest, _ := io.ReadAll(reader); len(rest) > 0 { // which ends when no process has the pipe any more
+			t.Errorf("after the follower was %v, the command's child printed %q", signal, rest)
+		}
 	}
 }
 

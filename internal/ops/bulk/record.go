@@ -152,12 +152,17 @@ func (s *Source) recordKey() string {
 
 // keepsToItsKeys reports whether the record's origin and cursor name only keys that begin with the ending of its own.
 // A token with such a prefix may write anything in the record, so nothing that it says of other keys may be acted on.
+// Guards and padding do not count, since the endings that format 11 chose can differ from their keys in those.
 func (r *record) keepsToItsKeys(cursor command.Cursor) bool {
 	_, ending, _ := strings.Cut(strings.TrimPrefix(r.key, keyspace.ImportPrefix), "/")
-	o := r.Origin
-	isWithin := strings.HasPrefix(string(o.First), ending) && strings.HasPrefix(string(o.Last), ending)
-	return isWithin && cursor.Span == o.span()
+	var shared sharedStart
+	shared.add(string(r.Origin.First))
+	shared.add(string(r.Origin.Last))
+	return strings.HasPrefix(guardsAndPadding.Replace(shared.text), guardsAndPadding.Replace(ending)) &&
+		cursor.Span == r.Origin.span()
 }
+
+var guardsAndPadding = strings.NewReplacer("'", "", " ", "", "\t", "")
 
 func (s *Source) recordKeyEndingIn(shared sharedStart) string {
 	key := s.recordPrefix() + shared.text

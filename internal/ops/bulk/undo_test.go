@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/larchkv/larch/client"
@@ -390,4 +391,19 @@ func TestAnImportOfGuardedCodesCanBeUndone(t *testing.T) {
 	s.importAll(take(t, "bad", "sku,qty\n'17-A,5\n'17-B,5\n"), false)
 	undoImport(t, s, "bad")
 	wantRows(t, s, "17-A,1\n17-B,1\n")
+}
+
+func TestAnUndoTakesTheEndingsThatFormat11GaveItsRecords(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "bad", "north/00417-B,5\nnorth/00418-B,5\n"), false)
+	all, err := PastImports(t.Context(), s.Client)
+	s.must(err)
+	prefix, _, _ := strings.Cut(all[0].record.key, "north/")
+	for ending, want := range map[string]error{"north/'": nil, "north/'0041": nil, "south/'": ErrForeignKeys} {
+		all[0].record.key = prefix + ending
+		if _, err := NewUndo(all, 0); !errors.Is(err, want) {
+			t.Errorf("with the ending %q, the undo begins with %v", ending, err)
+		}
+	}
 }
