@@ -80,7 +80,7 @@ func TestAConnectionThatOnlyRefusesIsLeft(t *testing.T) {
 func TestAClientReturnsToItsNode(t *testing.T) {
 	eachForm(t, func(t *testing.T, f form) {
 		t.Parallel()
-		nodes := startScripted(t, 3, inTurn(hangUp, ":1"))
+		nodes := startScripted(t, 2, inTurn(hangUp, ":1")) // It waits for both to answer, and so begins at home.
 		d := f.start(t, settings{Addresses: nodes.addresses})
 		eventually(t, func() error {
 			d.expect(add, result(1))

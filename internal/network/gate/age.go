@@ -101,8 +101,6 @@ func (g *Gate) sight(fd uintptr) {
 	}
 	switch {
 	case came.Bytes <= sighted:
-	case came.Segments-g.segmentsBefore == 1:
-		g.addSighting(came.Bytes, last)
 	case came.Segments-g.segments == 1 && came.Bytes > g.read:
 		if g.read > sighted { // the reader may have stood still before it could ask for the arrival of those
 			g.addSighting(g.read, Arrival{earlier.since, earlier.since})

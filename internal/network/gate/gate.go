@@ -45,10 +45,9 @@ type Gate struct {
 	frozenPulses int
 	emptyPulses  int // in a row, since it wrote
 
-	// At least so many TCP segments have been read to their end, by now and before the latest read.
-	// A count that is too low only makes bytes look older.
-	segments, segmentsBefore uint32
-	recount                  bool // there has been a read since segments was last exact
+	// At least so many TCP segments have been read to their end. Too low a count only makes bytes look older.
+	segments uint32
+	recount  bool // there has been a read since segments was last exact
 	// reading is set from BeforeRead until Arrival. A read may then have reopened a receive window that was closed.
 	reading bool
 }
@@ -89,7 +88,7 @@ func (g *Gate) NoteRead(bytes int, emptied bool) {
 	}
 	g.gate.NoteRead(bytes)
 	g.readBefore, g.read = g.read, g.read+uint64(bytes)
-	g.segmentsBefore, g.recount = g.segments, true
+	g.recount = true
 	if emptied {
 		g.segments++
 	}

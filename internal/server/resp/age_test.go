@@ -13,6 +13,10 @@ import (
 
 func TestAWriteIsRefusedIfItWasSentBeforeIdsAreSureToBeRemembered(t *testing.T) {
 	t.Parallel()
+	inVirtualTime(t, sendWritesWithDates) // or a pulse could see the ticks jump, and freeze the connection's gate
+}
+
+func sendWritesWithDates(t *testing.T) {
 	s := serve(t, new(fake), Config{})
 	sentAt := func(tick ticks.Tick) string {
 		return fmt.Sprintf("CLIENT SENTAT %d => %d", tick, s.heard.Reading().Now)
