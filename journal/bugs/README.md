@@ -27,7 +27,6 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 [Known issues](../../docs/known-issues.md) lists these for users. Many are mended in part, and each page says what remains.
 Others share [the page on histories that look alike](../histories-alike.md).
 
-- [A range stays away from a home that is short of CPU, and `status --wait` does not say why](busy-home-stays-unled.md)
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
@@ -51,7 +50,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node that panicked while its standard error was blocked never ended](panic-with-blocked-log-hangs.md)
 - [After a power cut to all, one bad page keeps its range waiting](power-cut-with-bad-page-waits.md)
 - [An import whose record a recovery had lost started afresh](rerun-without-record-undoes-sales.md)
-- [A restore to a moment just before a merge can leave holds late](restore-into-skip-lengthens-holds.md)
 - [A restore changes the id window, which only `config set` should](restore-lengthens-id-window.md)
 - [Three running nodes held out for entries that nobody had](rollback-after-answering-waits.md)
 - [A volume that was rolled back beside an old copy lost a write](rollback-beside-old-copy.md)
@@ -103,6 +101,14 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A spreadsheet changed an export's codes, and the saved file was refused](export-does-not-survive-spreadsheet.md)
 - [A backup misread a credential_process, Amazon's endpoints and a remote folder](backup-store-settings-misread.md)
 - [The shipped pod had no temporary folder, and its image no authorities](pod-lacks-what-verbs-need.md)
+- [An undo skipped keys that only lay between those of a later import](undo-skips-keys-of-no-later-import.md)
+- [An import created a key again that was deleted while it ran](import-creates-deleted-key.md)
+- [An import took an unreadable note of a recovery for none](import-reads-bad-word-as-none.md)
+- [A revocation succeeded though an old recovery had given up nodes without a record](revoke-misses-unrecorded-strays.md)
+- [The manual and some messages misled a shop that followed them](small-faults-of-manual-and-messages.md)
+- [A store's token could steer an undo to another store's keys](record-steers-undo-to-other-keys.md)
+- [A following backup stopped for good when the authority was replaced](follower-outlives-its-authority.md)
+- [An import refused an export with --held, and failed for a split that it did not need](import-refused-needlessly.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
 - [A node that returned after `larch recover` undid later writes, and differed from the others](absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](activate-through-stale-node.md)
@@ -685,6 +691,23 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [A backup of 35 MiB could not be restored onto the disk that it came from](splits-multiply-restore.md)
+- [A restore took 90 times its data in memory](restore-overruns-memory.md)
+- [One node that the operator's machine could not reach stopped every backup](one-dead-link-stops-backups.md)
+- [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
+- [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
+- [A rule for one store moved other stores into one region](rule-takes-neighbours-along.md)
+- [Keys that no rule matched lay in the range of a confined store](unwritten-keys-stay-confined.md)
+- [After two regions were lost, each range kept one copy](recovered-ranges-keep-one-copy.md)
+- [Going to three replicas beside two emptied disks wedged every range](two-emptied-voters-wedge.md)
+- [With five replicas, a rebuilt node got no vote while another was away](no-vote-beside-dead-voter.md)
+- [Removing a node or changing the replicas silently ended a survival](verbs-end-a-survival.md)
+- [`status --wait` succeeded while one zone had the majority](wait-ignores-zones.md)
+- [A restore put two replicas of a range in one zone](restore-ignores-zones.md)
+- [A `--survive zone` rule in the east barred the removal of a node in the west](zone-rule-bars-removal-elsewhere.md)
+- [One node's `--zone` disabled the admin verbs of the whole cluster](zone-name-disables-verbs.md)
+- [Seven smaller faults of rules, waits and probes](small-faults-of-rules.md)
+- [A range stayed away from a home that was short of CPU, and `status --wait` did not say why](busy-home-stays-unled.md)
 - [A write that was answered `STALE` was applied afterwards](stale-write-applies-later.md)
 - [A release that had ended with `WrongTypeError` ended a hold afterwards](wrongtype-ends-doubt-too-soon.md)
 - [The packages applied a write twice after a sleep, a longer id window or a proxy's delay](packages-repeat-a-forgotten-write.md)
@@ -704,3 +727,17 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A feed of thousands of ranges could not be started across regions](feed-of-many-ranges-never-starts.md)
 - [The Go client's reads of carts and of the feed each claimed a megabyte](go-reads-claim-a-megabyte.md)
 - [One silent name server locked clients out, and made a planned reboot stop the cluster](dead-name-server.md)
+- [A recovery from a leader that had been cut off sold a cart twice, or hid half a sale](forked-survivor-sells-twice.md)
+- [A recovery from a leader that had slept applied a transfer twice, or lost a sale unsaid](woken-survivor-dates-gap-late.md)
+- [An interrupted `larch recover` lost sales, and let wrong counts out](interrupted-mend-loses-sales.md)
+- [A third recovery ended a cart that had lost nothing](third-recovery-ends-sound-cart.md)
+- [`larch verify` listed carts as lost that had never existed](verify-lists-unknown-carts.md)
+- [Two carts that wanted the same last units were both refused](rival-carts-are-all-refused.md)
+- [An ended cart showed a version that had never been granted](ended-cart-shows-ungranted-version.md)
+- [The repeat of a refused commit was a `CONFLICT` once another had sold the cart](refused-commit-repeats-as-conflict.md)
+- [A guarded stock-take erased a till's sale](stock-take-erases-till-sale.md)
+- [A cart in one range was seen half done](cart-in-one-range-seen-half-done.md)
+- [A listing added up a hold and a cart's line that had one name](holds-listing-adds-up-two-holds.md)
+- [The ending of a long order stopped every backup, and the rebuilding of a node](long-order-stops-backups.md)
+- [A restore brought back ids that an idle range had forgotten](restore-revives-forgotten-id.md)
+- [A restore erased confirmed writes that came just before a crash](restore-erases-confirmed-writes.md)

@@ -10,7 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/server/core"
 )
 
-// These tests are of open bugs that show at the peak. Their node serves about 15 reads a millisecond.
+// These tests are of the peak. Their node serves about 15 reads a millisecond.
 
 // The Redis and gRPC ports hand their commands to their node's router. That node has room here, so its ports would admit all.
 // Simulated processors cost nothing, so the bug shows only in the first second of an overload.
@@ -39,6 +39,25 @@ func TestInAnOverloadRoutedCommandsAreAnsweredAsPromptlyAsAGoClients(t *testing.
 	knownissue.Expect(t, "routed-answers-are-late-in-overload", late)
 }
 
+// A read of a cold row waits for its look-up and for its voters' confirmation at once.
+func TestAColdReadCountsOnceAmongTheCallsUnderWay(t *testing.T) {
+	t.Parallel()
+	const reads = 100
+	w, leader := strained(t)
+	w.Run(time.Second)
+	most := int64(0)
+	for range reads {
+		w.attempt(w.next(command.StockGet), time.Second, func(command.Status, time.Duration) {})
+	}
+	for range 1000 {
+		w.Run(50 * time.Microsecond)
+		most = max(most, leader.Member().Host.Stats().Calls)
+	}
+	if left := leader.Member().Host.Stats().Calls; most < reads*3/4 || most > reads || left != 0 {
+		t.Errorf("of %d reads, up to %d were under way, and %d at the end", reads, most, left)
+	}
+}
+
 // The host takes a fifth of the node's time, in one piece each second. The load needs under half, and the other nodes are idle.
 func TestANodeWithRoomRefusesNothingThoughItsHostStealsTime(t *testing.T) {
 	t.Parallel()
@@ -47,13 +66,11 @@ func TestANodeWithRoomRefusesNothingThoughItsHostStealsTime(t *testing.T) {
 	if calm, _ := w.offer(perMilli, time.Second); calm.refused > 0 {
 		t.Fatalf("%d reads are refused while nothing is stolen", calm.refused)
 	}
-	var refusals error
-	for second := 0; second < 5 && refusals == nil; second++ {
+	for second := range 5 {
 		leader.Process().Pause()
 		w.After(stolen, leader.Process().Resume)
 		if reads, _ := w.offer(perMilli, time.Second); reads.refused > 0 {
-			refusals = fmt.Errorf("in second %d, %d reads of %d were refused", second, reads.refused, perMilli*1000)
+			t.Errorf("in second %d, %d reads of %d were refused", second, reads.refused, perMilli*1000)
 		}
 	}
-	knownissue.Expect(t, "stolen-time-brings-refusals", refusals)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/carts"
@@ -33,12 +34,15 @@ type Range struct {
 
 	overlay     statedb.Overlay
 	clock       time.Duration
-	rowBytes    map[string]int64 // of the rows that have changed
-	hasEmbedded bool             // some change has stored such a record
-	reuses      reuses           // nil unless the base is of a format that does not record what it forgets
+	hasEmbedded bool   // some change has stored such a record
+	reuses      reuses // nil unless the base is of a format that does not record what it forgets
 
+	format      formats.Version     // the latest that the base or a notice since has
 	latest      command.LogicalTime // of the changes that have been added, but for late notices
 	forgettings []forgetting
+
+	skipping   statedb.Skipping // which the restored range is to finish, as of skippingAt
+	skippingAt command.LogicalTime
 }
 
 // A forgetting says that from a logical time on, the range had forgotten the ids from before a time of its clock.
@@ -52,19 +56,22 @@ func Begin(base *statedb.Image, span keyspace.Span, to command.LogicalTime) *Ran
 	if base.Meta.Logical > to || !base.Meta.Range.Covers(span) {
 		panic(fmt.Sprintf("%v at time %d cannot give %v at time %d", base.Meta.Range, base.Meta.Logical, span, to))
 	}
-	r := &Range{base: base, span: span, to: to, clock: base.Meta.Clock, rowBytes: map[string]int64{}}
+	r := &Range{base: base, span: span, to: to, clock: base.Meta.Clock, format: base.Meta.Format}
 	if base.Meta.Format < formats.V11 {
 		r.reuses = reuses{}
+	}
+	if base.Meta.Format >= formats.V12 { // an earlier format's history does not say when the skip has been made
+		r.skipping = base.Meta.Skipping
 	}
 	return r
 }
 
 // Add takes an item of an ArchiveSweep, and ignores it unless it concerns the range. Each key's must come in order.
-// A notice of what has been forgotten concerns all the keys of its span, though it is stored under the first.
 func (r *Range) Add(item command.Item) error { return r.add(item, false) }
 
-// AddLateNotice takes a notice of what has been forgotten that lies beyond the wall time at which a restore stops.
-// The notice counts only if a later change has been added, since that change may rest on it.
+// AddLateNotice takes a notice of a span that lies beyond the wall time at which a restore stops. One of what has been
+// forgotten counts only if a later change has been added, since that change may rest on it. One of a skip counts only
+// if it ends that skip, since the moves of which any other tells may have been left out.
 func (r *Range) AddLateNotice(item command.Item) error { return r.add(item, true) }
 
 func (r *Range) add(item command.Item, isLate bool) error {
@@ -74,21 +81,24 @@ func (r *Range) add(item command.Item, isLate bool) error {
 	}
 	change, err := statedb.DecodeChange(item)
 	notice, badNotice := change.Notice()
+	r.format = max(r.format, notice.Format)
 	if notice.Forgotten != 0 && notice.Span(item.Key).Covers(r.span) {
 		r.forgettings = append(r.forgettings, forgetting{at, notice.Forgotten})
 		if !isLate {
 			r.latest = max(r.latest, at)
 		}
 	}
-	if err := cmp.Or(err, badNotice); err != nil || notice.Forgotten != 0 || !r.span.Contains(item.Key) {
+	isLastOfSkip := notice.TellsOfSkip && notice.Span(item.Key).Covers(r.span) && at > r.skippingAt
+	if isLastOfSkip && !(isLate && notice.Skipping.IsPending()) {
+		r.skipping, r.skippingAt = notice.Skipping, at
+	}
+	if err := cmp.Or(err, badNotice); err != nil || notice.IsOfSpan() || !r.span.Contains(item.Key) {
 		return err
 	}
 	r.clock, r.latest = max(r.clock, change.Clock), max(r.latest, at)
 	var malformed error
 	err = change.Puts(func(t statedb.Tree, name, value []byte) {
-		if r.overlay.Put(t, name, value); t == statedb.Rows {
-			r.rowBytes[string(name)] = apply.RowSize(name, value)
-		}
+		r.overlay.Put(t, name, value)
 		if _, encoded := statedb.SplitTimestamp(value); t != statedb.Rows && statedb.IsCartName(name) {
 			r.hasEmbedded = r.hasEmbedded || carts.IsEmbedded(encoded)
 		}
@@ -96,6 +106,9 @@ func (r *Range) add(item command.Item, isLate bool) error {
 	})
 	return cmp.Or(err, malformed)
 }
+
+// Pack shrinks the changes that have been added since the last call to the size that their pairs have in a file.
+func (r *Range) Pack() { r.overlay.Pack() }
 
 // forgotten returns how far the range had forgotten its ids at the last change or notice that the restore keeps.
 func (r *Range) forgotten() time.Duration {
@@ -108,6 +121,14 @@ func (r *Range) forgotten() time.Duration {
 	return before
 }
 
+// reprieve returns the deadlines that go on after the restore. That goes by the format that the range had reached,
+// which is later than its base's if an upgrade has been finalized since.
+func (r *Range) reprieve() ticks.Reprieve {
+	reached := r.base.Meta
+	reached.Format = r.format
+	return reached.ReprieveAfter(max(0, r.to-reached.Logical).Duration())
+}
+
 // Finish returns the state with which the range can begin in another cluster, once all its changes have been added.
 //
 // That cluster's ticks must be of a later generation. The state has no pegs, so its ids last for another id window.
@@ -117,20 +138,27 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		return nil, err
 	}
 	image, old := r.base.With(r.span, &r.overlay), &r.base.Meta
-	var changedBytes int64
-	for _, bytes := range r.rowBytes {
-		changedBytes += bytes
+	var changedRows, changedBytes int64
+	err := r.overlay.Each(statedb.Rows, func(key, stored []byte) {
+		changedRows, changedBytes = changedRows+1, changedBytes+apply.RowSize(key, stored)
+	})
+	if err != nil {
+		return nil, err
 	}
 	// A merge may have turned the clock back within its Grain, which shows in no change.
 	forgotten := r.forgotten()
 	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten, forgotten)
 	image.Meta = statedb.Meta{
 		Range: image.Meta.Range, Clock: clock, Forgotten: forgotten, Horizon: old.Horizon, LastNonce: old.LastNonce,
-		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
+		Reprieve: r.reprieve(), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
 		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors, HasEmbedded: old.HasEmbedded || r.hasEmbedded,
-		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || len(r.rowBytes) > 0 || r.span != old.Range.Span,
+		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || changedRows > 0 || r.span != old.Range.Span,
+	}
+	if r.skipping.IsPending() {
+		image.Meta.Skipping = r.skipping
+		image.Meta.Skipping.PaidTo = clock
 	}
 	if err := addHolds(image); err != nil {
 		return nil, err
