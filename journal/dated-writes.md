@@ -19,4 +19,7 @@ The date stands for its connection, so a busy one sends it ten times a second. I
 **What it assumes.** The estimate runs ahead by any time for which the ticks stood still while the connection sent no write. A copy must be delayed for that much longer before it is refused.
 So a double takes an outage of the directory, a connection that is idle throughout, and then a delay beyond the id's retention. The client's own limit of half a window still applies.
 
+**Cost.** One run of `make bench-sdk`, on three busy cores, gave these medians for the package over its bare library: 1.10, 1.13 and 0.98 for one write at a time in Python, asyncio and TypeScript,
+and 1.00, 1.00 and 1.06 for batches of writes. The manual's figures from before are 1.01, 1.00 and 1.14, and 1.04, 1.01 and 1.10. Single pairs ranged from 0.5 to 1.8, so a cost of a tenth would not show.
+
 **Wrong guess.** That a second clock would do, since the sleep was the only case that had been reproduced.

@@ -28,7 +28,8 @@ In the second, `TRYAGAIN` would invite a retry whose first copy may have been ap
 | When a connection was made, as it is accepted | Connections that were made late in the pause, or just after it. |
 | How much room the socket had, before anything is read from it | Later writes, if it was under half full. |
 
-That costs a system call for each new connection, and one each 200 ms for each that is being read.
+That costs a system call for each new connection, and one each 200 ms for each that is being read. In three turns on busy cores, 50 connections
+made 24,100, 30,300 and 28,900 `GET`s a second before, and 27,200, 18,800 and 29,900 after. That is too noisy to show a small cost.
 
 Two or more segments have twin histories too. In one, a command comes as the pause begins, and another as it ends. In the other, both come as it ends. The kernel joins their buffers,
 and keeps only the later time, so `SO_TIMESTAMP` should not help. That is from our knowledge of its source, and was not tried.
