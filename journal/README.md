@@ -162,6 +162,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Bulk writes take turns at the disk](stalls.md) | We believed that starting each write-back early kept the log's syncs short. Nothing waited for it. |
 | [An overloaded node takes only what its followers can apply](admitting-carts.md) | Short turns for followers looked like a gain of a quarter, and were a loan. |
 | [An overloaded node refuses at its ports, keeps its batches large, and gives followers longer turns](refusing-at-the-door.md) | We had taken fewer calls to leave the followers time. Small batches cost as much, and freed next to nothing. |
+| [A node works off the arrears of a pause, and its neighbours allow for it](a-pause-is-no-overload.md) | We had guessed that admission could be mended alone. Elections handed it surges. |
 
 ## Clients and APIs
 

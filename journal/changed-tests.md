@@ -658,6 +658,20 @@ An independent review judged these.
 | The two checks of the recorder above | | **Looser**, and sound by reading. |
 | The two tests of admission below | | **Looser**, because the product has changed. The first still fails without its cap. |
 
+### Pauses and leaderships
+
+These have had no second reader yet.
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestANodeWithRoomRefusesNothingThoughItsHostStealsTime`, `TestNodesWhoseHostsStealTimeComeToRest`, `TestANodeIsNotReadyForTheNextStopWhileItIsCold` | Stricter. They must pass, and the second allows no election. | Their bugs are mended. |
+| `TestAStoppingNodeSharesOutItsLoadInTurnsAndByCapacity` | Stricter. Its share is back at 0.03, and the heirs may make one transfer afterwards. | With none allowed, as at first, one seed of 16 fails. |
+| `TestUnequalNodesComeToRest` | Stricter. It allows 3 late elections, and not 6. | Of 16 seeds, 15 have none and one has 3. |
+| `TestLargeUnequalFleetsComeToRest`, `TestANodeThatHasSpentItsBudgetStillRelievesAPressedOne` | **Looser.** They wait 25 s longer. | The first cut of a capacity comes so much later. |
+| `TestSpellsOfStolenTimeDoNotAddUp` | It is `TestSpellsOfStolenTimeChangeNothing`. | It demanded that a spell of 30 s lower the level, which was the churn. |
+| `TestANodeRisesEarlyOnlyIfItsProcessorsHaveMoreRoomThanUnderPressure` | It is `TestALoweredLevelIsHeldWhateverTheNodeWasShortOf`, with the same checks. | There is no early rise. |
+| `TestTheRollGoesOnBesideADeadMachineOnceItsReplicasAreRebuilt` | It expects no pause between machines. | Readiness has replaced it. |
+
 ### Overload, listings and packed history
 
 | Test | What changed | Why |

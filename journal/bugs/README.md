@@ -66,12 +66,10 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
 - [After a brief clone, two nodes refuse each other for half a minute](brief-clone-divides-two-nodes.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
-- [A roll that does not wait for cold nodes gives up commands](busy-stop-refuses.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](majority-behind-a-cut.md)
 - [`recover` revived a revoked token](recover-revives-revoked-token.md)
 - [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)
 - [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
-- [Where hosts steal processor time, nodes refuse commands beside idle cores, and leaderships do not rest](stolen-time-brings-refusals.md)
 - [A busy Go client takes a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
 - [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
@@ -102,6 +100,9 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A spreadsheet changed an export's codes, and the saved file was refused](export-does-not-survive-spreadsheet.md)
 - [A backup misread a credential_process, Amazon's endpoints and a remote folder](backup-store-settings-misread.md)
 - [The shipped pod had no temporary folder, and its image no authorities](pod-lacks-what-verbs-need.md)
+- [A roll that did not wait for cold nodes gave up commands](busy-stop-refuses.md)
+- [Where hosts stole processor time, nodes refused commands beside idle cores, and leaderships did not rest](stolen-time-brings-refusals.md)
+- [`roll.sh` succeeded on a machine that is not in the cluster](roll-skips-misspelt-machine.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
 - [A node that returned after `larch recover` undid later writes, and differed from the others](absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](activate-through-stale-node.md)

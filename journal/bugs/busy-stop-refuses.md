@@ -22,9 +22,17 @@ The later ones come while the node before has only just returned, and we did not
 
 **Later.** A stopping node now [chooses its heirs by their loads, and has them warm its ranges](../capacities.md#a-stopping-node-chooses-its-heirs-by-load). [At 60% of the held rate](../faults-with-carts.md), fourteen planned reboots and five boots after a power cut then had no attempt refused, three of those at full size.
 
-**Still open: a node is ready while it is cold.** [At full size](../faults-at-full-size.md), one planned reboot refused nothing in seven runs, four of them at 83% of the held rate. But a roll that stopped each machine as soon as the last was ready
-gave up commands in all six runs, also at 60%. A node that has just booted takes a busy range only once it has read its files, and `/readyz` does not wait for that. So after the second stop one node led 16 to 23 ranges of about 25, and the third stop gave those to two cold nodes.
-With about 40 s after each was ready, nothing was refused in one run at 83%. The mend would be for `larch node can-stop` or the roll to wait until the last node leads its share. We found the cause too late to build and time that.
-So `deploy/roll.sh` now waits a minute between machines. That is a timer, because a node that is far from every home never leads, and no node says when it is warm. It rests on that one run.
+**A node was ready while it was cold.** [At full size](../faults-at-full-size.md), one planned reboot refused nothing in seven runs. But a roll that stopped each machine as soon as the last was ready
+gave up commands in all six runs, also at 60%. After the second stop one node led 16 to 23 ranges of about 25, and the third stop gave those to two cold nodes. `deploy/roll.sh` came to wait a minute.
+An independent review of the system's limits then had up to 60,508 attempts refused with warm caches, on one-core nodes with six million open carts. There were four causes:
 
-**Tests.** `TestANodeIsNotReadyForTheNextStopWhileItIsCold` is expected to fail. The earlier fixes have those in `goodput_test.go` and `reentry_test.go`. `TestAPlannedStopOfABusyNodeRefusesNothing` passes at three fifths of the nodes' limit. At four fifths it showed only the lack of capacity.
+| Cause | Fix |
+|---|---|
+| `/readyz` looked only at the log. | It also waits until the files of every range in which the node votes have been read, as far as memory allows. The script's minute is gone. |
+| An heir took its new ranges' calls for a surge. | [It is told their rates](../a-pause-is-no-overload.md#admission). |
+| The steps of a handover chose heirs by heartbeats that did not show the last step, and so chose one twice. | One balancer counts all the steps. The test of a busy stop had failed with 4 seeds of 32, and now does with none. |
+| A new leader reads all of a range's open carts. | **None.** With 260,000 carts in each range, that took 0.3 to 1.5 s of an heir's one core in the 4 s after a stop: 16 to 46% of its work, in five profiles. It needs an index of carts by their times. |
+
+ROLL
+
+**Tests.** `TestANodeIsNotReadyForTheNextStopWhileItIsCold` and `TestTheCallsOfARangeThatIsTakenOverAreUsualFromTheStart`. The earlier fixes have those in `goodput_test.go` and `reentry_test.go`. `TestAPlannedStopOfABusyNodeRefusesNothing` passes at three fifths of the nodes' limit. At four fifths it showed only the lack of capacity.

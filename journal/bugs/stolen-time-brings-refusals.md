@@ -1,17 +1,15 @@
-# Where hosts steal processor time, nodes refuse commands beside idle cores, and leaderships do not rest
-
-**Open.**
+# Where hosts stole processor time, nodes refused commands beside idle cores, and leaderships did not rest
 
 **How it showed.** On [24 virtual machines](../flat-cost.md#what-stands-in-the-way), 4 to 111 commands in 10,000 were given up, though no server's mean idle time fell below 0.2 of a core.
 Two thirds of the refusals came while a node's host took over half a core. Leaderships [went on moving](../capacities.md#capacity-was-a-ratchet), at 250 to 430 in 18 s among about 3,000 ranges.
 
-**Cause.** It was not traced on those machines. The simulator shows two ways to the same symptoms.
+**Found by.** Those trials. An independent review of the system's limits showed it on three processes, each stopped for a fifth of the time.
 
-- **Refusals.** A node admits the backlog of a pause of 90 ms, and refuses the rest of a longer one, though it could serve that within the second.
-  A node at under half of its rate was stopped once a second. It refused nothing with stops of 50 or 100 ms, and 8% of its commands with stops of 200. Its idle neighbours cannot answer for it.
-- **Transfers.** A node lowers its capacity after 10 s of pressure, and raises it as soon as its processors have room. So each spell of 30 s costs 2 to 5 transfers among six nodes, and the node is late for 12 s of it all the same.
+**Cause.** Admission took a pause for an overload, and the clients multiplied its refusals. Neighbours took it for a death or a slow machine, and the gauge for a weak one. Each move of a leadership then brought a surge.
 
-**Why it is not mended.** The two pull against each other. A node that handed over sooner would refuse less, and move more leaderships. One that admitted more would answer later in a real overload.
-Neither can be judged on a quiet machine.
+**Fix.** [Each of those loops now tells a pause from what it was looking for](../a-pause-is-no-overload.md). That page has the figures and the costs. The 24 machines have not been tried again.
 
-**Tests.** `TestANodeWithRoomRefusesNothingThoughItsHostStealsTime` and `TestNodesWhoseHostsStealTimeComeToRest` are expected to fail.
+**Wrong guess.** This page used to say that fewer refusals would mean later answers in a real overload. A surge leaves no arrears, so the two can be told apart.
+
+**Tests.** `TestNodesThatAllLoseAFifthOfTheirTimeAnswerEverythingAndKeepTheirLeaderships` joins all the loops. `TestANodeWithRoomRefusesNothingThoughItsHostStealsTime`, `TestNodesWhoseHostsStealTimeComeToRest`,
+`TestWindowSitsOutAPauseWhileItsQueueShrinks`, `TestANodeThatIsKnownToPauseIsWaitedForLongerForAMinute` and `TestAColdReadCountsOnceAmongTheCallsUnderWay` each have one.

@@ -154,7 +154,7 @@ func TestLargeUnequalFleetsComeToRest(t *testing.T) {
 				overloaded++
 			}
 		}
-		t.Logf("%d transfers at first and %d in the next three minutes; %d nodes stay overloaded", first, later, overloaded)
+		t.Logf("%d transfers at first and %d in three more minutes; %d nodes stay overloaded", first, later, overloaded)
 		if later > nodes/100 || overloaded > 0 {
 			t.Error("the fleet has not come to rest")
 		}

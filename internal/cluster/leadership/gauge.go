@@ -16,10 +16,9 @@ const (
 
 	// pressureLasts is how long a node counts as pressed after the last sign of it. Refusals come in bursts.
 	pressureLasts = 2 * time.Second
-	// A node lowers its level after firstCutAfter of unbroken pressure. That outlasts a cold start, a compaction, and the
-	// spells of about 30 s in which hosts take a virtual machine's processors; admission sees a node through those. Each
-	// further step under the same pressure takes nextCutAfter, in which the last one's transfers are made and the probes
-	// see their effect. So does the step that takes back a rise.
+	// A node lowers its level after firstCutAfter of unbroken pressure. That outlasts a cold start, a compaction, and
+	// the spells of about 30 s in which hosts take a virtual machine's processors. A further step takes nextCutAfter,
+	// in which the last one's transfers are made and the probes see their effect. So does one that takes back a rise.
 	firstCutAfter, nextCutAfter = 35 * time.Second, 5 * time.Second
 	// mostExcess is how much more a node may carry for its capacity than a neighbour at ease, and still blame itself
 	// for its pressure. Beyond that the load is to blame, as with one hot key, and would press any node that took it.

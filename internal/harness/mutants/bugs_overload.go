@@ -8,6 +8,9 @@ var _ = register([]bug{
 	{name: "backlog-is-never-refused", unit: "multiraft/admission", edits: []edit{
 		{"multiraft/admission/limit.go", " && int64(backlogMillis) <= b.backlogMillis", ""},
 	}},
+	{name: "pause-passes-for-overload", unit: "multiraft/admission", edits: []edit{
+		{"multiraft/admission/limit.go", " && l.queue.isCatchingUp()", " && false"},
+	}},
 	{name: "busy-range-stays-with-raft", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/proposer.go", " || r.leaderFast.awaitsCommit()", ""},
 	}},

@@ -13,7 +13,7 @@ import (
 // These tests are of the peak. Their node serves about 15 reads a millisecond.
 
 // The Redis and gRPC ports hand their commands to their node's router. That node has room here, so its ports would admit all.
-// Simulated processors cost nothing, so the bug shows only in the first second of an overload.
+// Its processors cost nothing, so the bug shows only in the first second of an overload.
 func TestInAnOverloadRoutedCommandsAreAnsweredAsPromptlyAsAGoClients(t *testing.T) {
 	t.Parallel()
 	const perMilli, length, goal = 30, time.Second, 100 * time.Millisecond

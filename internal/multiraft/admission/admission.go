@@ -1,8 +1,9 @@
 // Package admission decides what a node refuses when it is offered more than it can do.
 //
 // A node has one Controller. It times how long tasks wait for the node's processors and workers, and while that is
-// too long it limits the node's two queues: the calls under way, and the input that is unread. It also bounds the
-// memory of the calls that wait in ranges. Whoever is refused for the load sends less: see package router.
+// too long it limits the node's two queues: the calls under way, and the input that is unread. It makes room for what
+// a pause has left in them, for as long as that shrinks. It also bounds the memory of the calls that wait in ranges.
+// Whoever is refused for the load sends less: see package router.
 // Commands are refused in the order of their command.Rank.
 //
 // It turns away only a copy of a call that has not been proposed, and that copy never will be. So the clock decides

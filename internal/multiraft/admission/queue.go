@@ -5,8 +5,8 @@ import "time"
 const (
 	// longestSample is the most time between two samples that counts as running. Any more was a pause, or had no calls.
 	longestSample = 4 * samplePeriod
-	// longestCatchUp bounds the arrears, in time at the usual rate. A node that is further behind pauses more than it can
-	// make up for, and its callers had better be told.
+	// longestCatchUp bounds the arrears, in time at the usual rate. A node that is further behind pauses more than it
+	// can make up for, and its callers had better be told.
 	longestCatchUp = time.Second
 )
 

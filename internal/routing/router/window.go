@@ -26,8 +26,9 @@ const (
 
 	// queueTarget is how long calls may wait on their way to a node and back, when there are more than can be served.
 	queueTarget = 50 * time.Millisecond
-	// queueGrace is how long they must have waited longer than that, with the waits no shorter at the end, before any is
-	// refused. A burst, or the crowd that a pause leaves behind, should be served.
+	// queueGrace is the period by which late answers are judged. No call is refused until a whole period's answers
+	// have been late, and no earlier than those of the period before.
+	// A burst, or the crowd that a pause leaves behind, should be served.
 	queueGrace = 100 * time.Millisecond
 	// leastOpen copies may be out to a node whose answers still find their callers waiting. But a node's queue is the
 	// sum over all its clients, and with so many from each it can outlast every deadline. Then only narrowOpen may.
