@@ -16,6 +16,7 @@ import (
 var (
 	errOverloaded = failure(command.Overloaded, command.NodeLoad.String())
 	errNoMemory   = failure(command.Overloaded, "the node has no memory for so many calls at once")
+	errStale      = failure(command.Stale, "")
 	errTooLarge   = failure(command.Invalid, "the request is too large; a value may have at most 1 MiB")
 )
 
@@ -25,7 +26,8 @@ func failure(s command.Status, reason string) error {
 	reason = shorten(cmp.Or(reason, s.String()))
 	switch s {
 	case command.Unknown:
-		return Report(codes.Unknown, "UNKNOWN", "it may have been applied; retry with the same id, within the id window ("+reason+")")
+		const advice = "it may have been applied; retry with the same id, within the id window"
+		return Report(codes.Unknown, "UNKNOWN", advice+" ("+reason+")")
 	case command.Stale:
 		return Report(codes.OutOfRange, "STALE", "it was held up for longer than the id window; do not retry")
 	case command.Invalid:

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"errors"
 	"strconv"
 
@@ -32,40 +33,54 @@ func (c *conn) wasSentTooLongAgo(t *task) bool {
 	return c.sentAt != 0 && !c.server.node.Load().Ticks().Covers(c.sentAt, t.stamp)
 }
 
-// verdict returns the status with which to answer a write that has failed; see gate.Gate.Verdict.
+// appendReply appends the reply to a task. Every reply passes through here, so no refusal escapes the gate's verdict:
+// none invites the retry of a write that has been here for so long that an earlier copy may have been forgotten.
 //
-// Stale says that the write never applies afterwards. That cannot be said while the connection is still submitting an
-// earlier write to the key, of which this one may be a repeat.
-func (c *conn) verdict(p *part, status command.Status) command.Status {
-	verdict := c.Socket.Gate.Verdict(status, p.task.cameBy)
-	if verdict == status {
-		return status
+// STALE says that the write never applies afterwards. That cannot be said while the connection is still submitting a
+// write to its key, be that this one or one of which it may be a repeat. The reply is then UNKNOWN.
+func (p *pipeline) appendReply(out []byte, t *task) []byte {
+	before := len(out)
+	out = t.appendReply(out)
+	unsettled := invitesRetry(out[before:]) || bytes.HasPrefix(out[before:], []byte("-UNKNOWN"))
+	switch {
+	case !unsettled || !p.isOldWrite(t):
+		return out
+	case p.mayYetApply(t):
+		return redcon.AppendError(out[:before], unknownOutcome)
 	}
-	if q := c.pipeline.queues.find(p.key, hashKey(p.key)); q != nil && q.unknownBytes > 0 {
-		return command.Unknown
-	}
-	return verdict
+	return redcon.AppendError(out[:before], stale)
 }
 
-// untried words the refusal of a command that was not tried. It invites a retry, unless the command is a write that
-// has been here for so long that an earlier copy of it may have been forgotten.
-func (c *conn) untried(t *task, reason string) string {
-	if !t.writes() {
-		return tryAgain + reason
+// awaitsSettling reports whether t's reply should wait. An old write that may yet apply has half a timeout more in
+// which to be settled, since its caller can no longer safely repeat it.
+func (p *pipeline) awaitsSettling(t *task) bool {
+	if p.unknownBytes == 0 || !p.isOldWrite(t) || !p.mayYetApply(t) {
+		return false
 	}
-	refused := t.parts[0]
-	c.pipeline.refusedCarts.noteRefusal(refused.key, &refused.command)
-	refused.status, refused.reason = c.verdict(&refused, command.Unavailable), reason
-	return refused.failure()
+	until := later(t.arrived, t.answered).Add(p.timeout / 2)
+	if !p.now.Before(until) {
+		return false
+	}
+	p.wakeBy(until)
+	return true
 }
 
-// forbidLateRetry lets the gate judge the age of each write that has failed.
-func (c *conn) forbidLateRetry(t *task) {
+func (p *pipeline) isOldWrite(t *task) bool {
+	return t.isWrite && p.gate.Verdict(command.Unavailable, t.cameBy) == command.Stale
+}
+
+func (p *pipeline) mayYetApply(t *task) bool {
 	for i := range t.parts {
-		if p := &t.parts[i]; p.status != command.Done && p.command.Op.Writes() {
-			if p.status = c.verdict(p, p.status); p.status == command.Stale && t.problem != "" {
-				t.problem = stale
-			}
+		if p.hasUnknownWrite(t.parts[i].key) {
+			return true
 		}
 	}
+	return p.hasUnknownWrite(t.refusedKey)
+}
+
+func invitesRetry(reply []byte) bool { return bytes.HasPrefix(reply, []byte("-TRYAGAIN")) }
+
+func (p *pipeline) hasUnknownWrite(key string) bool {
+	q := p.queues.find(key, hashKey(key))
+	return q != nil && q.unknownBytes > 0
 }
