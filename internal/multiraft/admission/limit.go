@@ -156,26 +156,29 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 		elapsed = min(elapsed, longestSample)
 	}
 	seen.turnWait, seen.diskWait = l.turnWait.follow(seen.turnWait, elapsed), l.diskWait.follow(seen.diskWait, elapsed)
-	if (isLate || isRefusing) && l.queue.isCatchingUp() && !l.overloaded(now) {
-		l.enforce(bounds{int64(l.queue.ceiling() + l.queue.arrears), longestCatchUp.Milliseconds()})
-		return
-	}
 
-	leastShare := float64(leastPatience) / float64(mostPatience)
-	ease := float64(target-delay) / float64(max(target, delay))
-	if ease > 0 && isRefusing {
-		ease /= slowGrowth
+	var excused time.Duration // the arrears, in time at the usual rate
+	if l.queue.isCatchingUp() && !l.overloaded(now) {
+		excused = time.Duration(l.queue.arrears / l.queue.usualRate * float64(time.Second))
 	}
-	l.share = min(1, max(leastShare, l.share*math.Exp(ease*float64(elapsed)/float64(responseTime))))
+	// Lesser arrears come and go in an overload too, and must not keep the bounds from shrinking.
+	if !isLate || excused <= hiccup {
+		leastShare := float64(leastPatience) / float64(mostPatience)
+		ease := float64(target-delay) / float64(max(target, delay))
+		if ease > 0 && isRefusing {
+			ease /= slowGrowth
+		}
+		l.share = min(1, max(leastShare, l.share*math.Exp(ease*float64(elapsed)/float64(responseTime))))
+	}
 	if isLate || isRefusing {
-		l.enforce(l.boundsFor(seen, l.overloaded(now)))
+		l.enforce(l.boundsFor(seen, excused, l.overloaded(now)))
 	} else {
 		l.enforce(unbounded)
 	}
 }
 
-// boundsFor takes the waits that are standing.
-func (l *limit) boundsFor(standing reading, isOverloaded bool) bounds {
+// boundsFor takes the waits that are standing, and the arrears for which both bounds leave room.
+func (l *limit) boundsFor(standing reading, excused time.Duration, isOverloaded bool) bounds {
 	rate := l.queue.usualRate
 	if !isOverloaded { // in an overload the usual rate soon is all that the node can do, and is the steadier measure
 		rate = max(rate, l.queue.recentRate)
@@ -183,7 +186,8 @@ func (l *limit) boundsFor(standing reading, isOverloaded bool) bounds {
 	work := time.Duration(float64(leastWork) * max(0, 1-standing.followersLag/l.floorEndsAt))
 	// A queue for the disk is work in hand, however few calls are in it.
 	floor := max(leastCalls, rate*(work-standing.diskWait).Seconds())
-	calls, patience := int64(max(floor, l.share*l.queue.ceiling())), time.Duration(l.share*float64(mostPatience))
+	calls := int64(max(floor, l.share*l.queue.ceiling()) + l.queue.usualCallsIn(excused))
+	patience := time.Duration(l.share*float64(mostPatience)) + excused
 	switch {
 	case standing.refusesEnough:
 		return bounds{calls, unbounded.backlogMillis}
