@@ -61,7 +61,28 @@ A second try when the neighbours are pressed was kept: it is made once, and a re
 
 ## The result
 
-RESULT
+The builds took turns three times on a 32-core AMD EPYC VM that ran nothing else. Each time had four clusters of three one-core nodes at once, each with five cores for its generator. No answer was wrong.
+
+| A fifth of each node's time is stolen, for 60 s | 377cd68f | Now |
+|---|---|---|
+| Commands given up, of 4.4 million | 11,780; 6,609; 1,805 | 0, 0, 0 |
+| Attempts refused | 661,723; 537,963; 344,167 | 0; 3,163; 0 |
+| The slowest command, ms | 6,095; 6,095; 5,734 | 811, 836, 827 |
+| Leaders elected, for any cause | 255, 197, 156 | 18, 35, 18 |
+
+| An overload of 16 s: thousands of answers a second, and the usual second's p99 in ms | 377cd68f | Now, but for the last change below |
+|---|---|---|
+| The Go client, 30,000 carts a second | 158, 122; 199, 100; 224, 103 | 206, 112; 201, 110; 187, 121 |
+| Redis, streamed, 22,000 | 91, 254; 121, 110; 157, 187 | 182, **1,262**; 126, 193; 111, 146 |
+| gRPC as bare frames, 18,000 | 80, 152; 111, 152; 119, 156 | 131, 165; 138, 163; 123, 168 |
+
+The generators left up to 94,000 commands a second unsent there, so these are rough. **gRPC's answers are about 12 ms later**, and a sixth more. The Go client's may be 10 ms later.
+
+**The bold run showed a mistake.** Any arrears lifted the bound on unread input to a second, and small ones come and go in an overload. Both bounds now widen by the arrears alone.
+On the shared machine, Redis at 18,000 then had 128, 151 and 134, 139, with 100, 336 for 377cd68f between them. The first table's build lacks that change too. With it, one run on the shared machine gave up nothing, and refused 75 attempts.
+
+In two runs of two minutes on the shared machine, no leadership moved in the second minute. Both gave up commands, with next to nothing refused, and we did not trace why: 619 around the 60th second, with the machine's load near 100,
+and 55,872 in ten seconds in which the generator itself stood still.
 
 ## The simulator
 
