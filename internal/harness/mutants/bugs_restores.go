@@ -13,7 +13,7 @@ var _ = register([]bug{
 		{"storage/statedb/change.go", "Contains(recorded, t)", "Contains(recorded, t) || t.tree == Carts"},
 	}},
 	{name: "restore-ignores-deletions", edits: []edit{
-		before(rollForward, "		if r.overlay.Put(", "if len(value) == 0 { return }"),
+		before(rollForward, "		r.overlay.Put(", "if len(value) == 0 { return }"),
 	}},
 	{name: "restore-lowers-floor", edits: []edit{{rollForward, "Floor: r.to", "Floor: old.Floor"}}},
 	{name: "restore-revives-rows-in-files", unit: "storage/statedb", edits: []edit{
