@@ -25,4 +25,4 @@ The first two could get one. The last cannot be closed, since some check is the 
 
 Every byte that any node reads afterwards is the same in both. A vote of the replicas on each answer would only move that last moment, and cost a round trip for every read. Memory with ECC is the remedy.
 
-**Test.** `TestAPageThatIsDamagedInMemoryGivesNoValue`.
+**Test.** `TestAPageThatIsDamagedInMemoryGivesNoValue`. On real processes, we changed a byte of every copy of a saved value in a leader's memory. 377cd68f answered with the changed value, and this build with the right one.

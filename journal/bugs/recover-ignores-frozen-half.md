@@ -15,6 +15,6 @@ Ranges that the earlier plan founded are of a later generation, and so outrank w
 
 **Cost.** Every range is copied again to the replicas that were not level, and tokens are revoked as after any loss of the directory.
 
-**Test.** The scenario `recover-takes-back-frozen-holders`.
+**Test.** The scenario `recover-takes-back-frozen-holders`. On real processes, two killed runs parted two nodes with 8 and 9 ranges, and a third run kept all 17 counts.
 
 **What is left.** The command still asks which side is wanted if the nodes without the plan are the more and have every key, since they may have served since. If every key is served without the others, they stay frozen, and are named.
