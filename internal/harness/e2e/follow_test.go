@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
@@ -62,7 +65,7 @@ func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
 			t.Errorf("the follower succeeds without the reader of its %s", kind)
 		}
 
-		// The reader outlives the follower, so nothing is repeated.
+		// The reader outlives the follower. It may be about to die of the same interrupt, so one batch is repeated.
 		follower, reader = follow()
 		expect(reader, "first")
 		c.send("STOCK.ADD", kind, 1, "second")
@@ -70,16 +73,52 @@ func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
 		awaitCursor()
 		must(t, follower.Process.Signal(os.Interrupt))
 		must(t, follower.Wait())
-		c.send("STOCK.ADD", kind, 1, "third")
 		_, reader = follow()
+		expect(reader, "second")
+		c.send("STOCK.ADD", kind, 1, "third")
 		expect(reader, "third")
 	}
 }
 
+func TestKnownIssueAReaderThatQueuesTwoBatchesAndCrashesLosesTheFirst(t *testing.T) {
+	t.Parallel()
+	c, file := start(t, devcluster.Config{Nodes: 1}), filepath.Join(t.TempDir(), "cursor")
+	must(t, os.WriteFile(file, []byte(c.send("FEED.START", "k", "l")), 0o600))
+	follow := func() (*exec.Cmd, *os.File, *bufio.Reader) {
+		reader, writer, err := os.Pipe()
+		must(t, err)
+		follower, _ := c.followFeed(writer, "k", "l", "--cursor-file", file)
+		writer.Close()
+		t.Cleanup(func() { reader.Close() })
+		return follower, reader, bufio.NewReader(reader)
+	}
+	follower, reader, lines := follow()
+	for _, id := range []string{"first", "second", "third"} {
+		c.send("STOCK.ADD", "k", 1, id)
+		_, err := lines.ReadString('\n')
+		must(t, err)
+	}
+	reader.Close()
+	c.send("STOCK.ADD", "k", 1, "fourth")
+	follower.Wait()
+
+	_, _, lines = follow()
+	line, err := lines.ReadString('\n')
+	must(t, err)
+	var shown error
+	if !strings.Contains(line, "first") {
+		shown = errors.New("the first line, which the reader had only queued, is not given again")
+	}
+	knownissue.Expect(t, "follower-passes-undelivered-events", shown)
+}
+
 func TestAFollowerRefusesAnOutputThatConfirmsNothing(t *testing.T) {
 	t.Parallel()
+	unanswered, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer unanswered.Close()
 	var said strings.Builder
-	follower := exec.CommandContext(bounded(t), devtest.Binary(t), "feed", "follow", "--addr", "127.0.0.1:1",
+	follower := exec.CommandContext(bounded(t), devtest.Binary(t), "feed", "follow", "--addr", unanswered.Addr().String(),
 		"--cursor-file", filepath.Join(t.TempDir(), "cursor"))
 	if follower.Stderr = &said; follower.Run() == nil || !strings.Contains(said.String(), "cannot say whether") {
 		t.Errorf("a follower into %s says %q", os.DevNull, &said)
@@ -114,21 +153,23 @@ func TestAFollowerFailsOnceItsClusterHasBeenReplaced(t *testing.T) {
 	}
 }
 
-func TestAnInterruptedFollowerEndsItsCommandsChildren(t *testing.T) {
+func TestAFollowersCommandAndItsChildrenEndWithIt(t *testing.T) {
 	t.Parallel()
 	c, file := start(t, devcluster.Config{Nodes: 1}), filepath.Join(t.TempDir(), "cursor")
 	must(t, os.WriteFile(file, []byte(c.send("FEED.START", "", "")), 0o600))
 	c.send("STOCK.ADD", "k", 1, "delivery")
-	reader, writer, err := os.Pipe()
-	must(t, err)
-	defer reader.Close()
-	follower, _ := c.followFeed(writer, "--cursor-file", file, "--exec", "(echo; sleep 60; echo survivor); true")
-	writer.Close()
-	_, err = reader.Read(make([]byte, 1))
-	must(t, err)
-	must(t, follower.Process.Signal(syscall.SIGTERM))
-	if rest, _ := io.ReadAll(reader); len(rest) > 0 { // which ends when no process has the pipe any more
-		t.Errorf("after the interrupt, the command's child printed %q", rest)
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		reader, writer, err := os.Pipe()
+		must(t, err)
+		defer reader.Close()
+		follower, _ := c.followFeed(writer, "--cursor-file", file, "--exec", "(echo; sleep 60; echo survivor); true")
+		writer.Close()
+		_, err = reader.Read(make([]byte, 1))
+		must(t, err)
+		must(t, follower.Process.Signal(signal))
+		if rest, _ := io.ReadAll(reader); len(rest) > 0 { // which ends when no process has the pipe any more
+			t.Errorf("after the follower was %v, the command's child printed %q", signal, rest)
+		}
 	}
 }
 
