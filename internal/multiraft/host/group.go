@@ -45,15 +45,15 @@ type group struct {
 	reads  atomic.Pointer[readState]
 	_      [64]byte // every read looks at the above, so it gets cache lines that writes leave alone
 
-	durable          atomic.Uint64
-	isStranded       atomic.Bool // mirrors the phase
-	wasDismissed     atomic.Bool // it has been in that phase
-	abstains         atomic.Bool // it confirms no leader's reads; see makeRoomFor
-	hasBacklog       atomic.Bool // see Replica.HasBacklog; as of the last step
-	preparingSplit   atomic.Bool // see prepareSplit
-	share            admission.Share
-	traffic          traffic
-	shedHistoryUntil atomic.Int64 // a local time; see shedHistory
+	durable        atomic.Uint64
+	isStranded     atomic.Bool // mirrors the phase
+	wasDismissed   atomic.Bool // it has been in that phase
+	abstains       atomic.Bool // it confirms no leader's reads; see makeRoomFor
+	hasBacklog     atomic.Bool // see Replica.HasBacklog; as of the last step
+	preparingSplit atomic.Bool // see prepareSplit
+	share          admission.Share
+	traffic        traffic
+	historyRefusal atomic.Pointer[historyRefusal] // the latest, or nil
 
 	mu             sync.Mutex
 	inbox          inbox

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/multiraft/retention"
@@ -34,10 +35,11 @@ func (g *group) reviewHistory(now time.Duration) (kept time.Duration) {
 		g.historyRoom.Store(0)
 		return retention.Unlimited
 	}
-	room := h.history.RoomIn(g.desc.Load())
-	if h.cfg.Runtime.Now() < time.Duration(g.shedHistoryUntil.Load()) {
-		room = retention.NoRoom
+	var full keyspace.NodeID
+	if refusal := g.historyRefusal.Load(); refusal != nil && h.cfg.Runtime.Now() < refusal.until {
+		full = refusal.node
 	}
+	room := h.history.RoomIn(g.desc.Load(), full)
 	g.historyRoom.Store(int64(max(room, retention.NoRoom)))
 	window, from := g.HistoryWindow(), a.untrimmedFrom.Load()
 	overdue := window / 4
@@ -50,10 +52,16 @@ func (g *group) reviewHistory(now time.Duration) (kept time.Duration) {
 	return max(0, now-command.LogicalTime(a.trimmed.Load()).Duration())
 }
 
-// shedHistory has the range do without its history for long enough to offer a snapshot again.
-func (g *group) shedHistory() {
+// historyRefusal says that a member has room for a snapshot of the range only with less history.
+type historyRefusal struct {
+	node  keyspace.NodeID
+	until time.Duration // a local time
+}
+
+// noteHistoryRefused has a member count as having no room for history, for long enough to offer it a snapshot again.
+func (g *group) noteHistoryRefused(by keyspace.NodeID) {
 	const period = 15 * time.Second
-	g.shedHistoryUntil.Store(int64(g.host.cfg.Runtime.Now() + period))
+	g.historyRefusal.Store(&historyRefusal{by, g.host.cfg.Runtime.Now() + period})
 }
 
 // HistoryWindow implements replica.Host.

@@ -37,7 +37,7 @@ func (g *group) SendSnapshot(to keyspace.Member, needlessFrom uint64) {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
 			}
 			if outcome == snapshot.NoRoomForHistory {
-				g.shedHistory()
+				g.noteHistoryRefused(to.Node)
 			}
 			g.do(func(r *replica.Replica) {
 				if r == sender {

@@ -137,8 +137,17 @@ func (b *Budget) roomOn(node keyspace.NodeID) (room time.Duration, live bool) {
 	return cmp.Or(n.HistoryRoom, Unlimited), true
 }
 
-// RoomIn returns for how long a history a range's members have room.
-func (b *Budget) RoomIn(d *keyspace.Descriptor) time.Duration { return roomAmong(d, b.roomOn) }
+// RoomIn returns for how long a history a range's members have room. full, unless it is zero, is a member that has
+// refused a snapshot for the history in it. That member counts as having no room, and has no more say than any other.
+func (b *Budget) RoomIn(d *keyspace.Descriptor, full keyspace.NodeID) time.Duration {
+	return roomAmong(d, func(node keyspace.NodeID) (time.Duration, bool) {
+		room, live := b.roomOn(node)
+		if node == full {
+			room = NoRoom
+		}
+		return room, live
+	})
+}
 
 func roomAmong(d *keyspace.Descriptor, roomOn func(keyspace.NodeID) (room time.Duration, live bool)) time.Duration {
 	// A flood of the range's own reaches all its members, so one that is down is no sign of it.
