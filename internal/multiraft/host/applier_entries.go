@@ -115,8 +115,23 @@ func (a *applier) applyEntries(w *replica.Work, entries []*pb.Entry, proposals *
 		}
 		a.worker.answers.add(a.group, ours.Calls)
 		a.updateDriver()
+		if err := a.saveIfOverfull(); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// saveIfOverfull bounds a machine's memtables between any two entries. A Work is bounded by its bytes in the log, which
+// say nothing of its effects: an entry of a few bytes can commit a long cart, or take a step of a skip.
+// Ordinary Works stay below the bound, and are saved once they have been answered.
+func (a *applier) saveIfOverfull() error {
+	const leastBytes = 1 << 20
+	unsaved := int64(a.machine.UnsavedBytes())
+	if unsaved < leastBytes || unsaved < overfullSaves*a.group.host.memory.saveBytes.Load() {
+		return nil
+	}
+	return a.machine.Save()
 }
 
 // reportTimes tells the observer how long an entry that has just been applied took, if it is sampled or was slow.
@@ -178,7 +193,7 @@ func (a *applier) isFull() bool {
 	}
 	limit := h.memory.saveBytes.Load()
 	if a.machine.AwaitsSave() { // which the next save would have to wait for
-		limit *= 4
+		limit *= overfullSaves
 	}
 	return int64(a.machine.UnsavedBytes()) >= limit || 2*a.shipping.weight >= h.cfg.ApplyBytes
 }

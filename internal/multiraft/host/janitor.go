@@ -99,7 +99,7 @@ func (j *janitor) pass() {
 func (j *janitor) keepLogWithin(budget int64) {
 	h, log := j.host, j.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
-	overBudget := log.Bytes() > budget
+	overBudget, hasManySlots := log.Bytes() > budget, j.keepSlotsWithinShare()
 	j.logOverBudget.Store(log.Bytes() > h.disk.Loan.LogLimit(h.cfg.LogBytes)+h.cfg.LogBytes)
 	j.backlogPinsLog.Store(j.isPinnedByBacklog(head))
 
@@ -107,7 +107,7 @@ func (j *janitor) keepLogWithin(budget int64) {
 	stride := max(2, log.Segments(budget/16))
 	fillsDisk := h.disk.WasFull() && head > log.Tail()+1 // writes may be refused for want of these segments
 	routine := now >= j.flushedAt+h.cfg.FlushPeriod || head >= j.flushedHead+stride
-	hastened := overBudget && now >= j.flushedAt+h.cfg.SavePeriod/2
+	hastened := (overBudget || hasManySlots) && now >= j.flushedAt+h.cfg.SavePeriod/2
 	if fillsDisk || routine || hastened {
 		j.flushedAt, j.flushedHead = now, head
 		h.flusher.Wake()
@@ -124,6 +124,30 @@ func (j *janitor) keepLogWithin(budget int64) {
 		j.vacatedAt = flushes
 		j.vacate(head, replica.KeepForAll)
 	}
+}
+
+// keepSlotsWithinShare bounds the memory in which the log indexes its entries, and reports whether that is beyond its
+// share. The log's budget on disk does not: small entries that are kept for an absent follower take a third as much
+// memory as disk. As on disk, the entries go first that no live follower needs, and at twice the share the rest.
+// Only the ranges that have more than their part are trimmed, so that a follower can replay its quiet ones.
+func (j *janitor) keepSlotsWithinShare() (isBeyond bool) {
+	h := j.host
+	groups, bytes := h.ranges.all(), int64(0)
+	for _, g := range groups {
+		bytes += g.log.SlotBytes()
+	}
+	share, keep := h.cfg.MemoryBytes/slotsShare, replica.KeepForLive
+	if bytes <= share {
+		return false
+	} else if bytes > 2*share {
+		keep = replica.KeepForNone
+	}
+	for _, g := range groups {
+		if g.log.SlotBytes() > share/2/int64(len(groups)) {
+			g.do(func(r *replica.Replica) { r.ShrinkLog(keep) })
+		}
+	}
+	return true
 }
 
 // isPinnedByBacklog reports whether entries that have yet to be applied keep the log half as large again as its budget.

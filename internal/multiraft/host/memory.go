@@ -9,7 +9,8 @@ const (
 	backlogShare  = 16 // followers take no entries; from half of it, those that are behind with applying take none
 	arrivedShare  = 64 // followers take no entries until the step workers have caught up
 	unsyncedShare = 32 // followers take no entries until the log has caught up
-	unsavedShare  = 32 // ranges save sooner
+	unsavedShare  = 32 // ranges save sooner, and keep smaller memtables between their saves
+	slotsShare    = 16 // the index of the log: see janitor.keepSlotsWithinShare
 	floodShare    = 8  // of large values, in each second: see retention.Config
 
 	// leastShareBytes is the smallest share that is enforced by refusing.
@@ -18,6 +19,8 @@ const (
 	maxLogBacklogBytes = 32 << 20
 	// leastSaveBytes is the size below which saving costs more than the memory is worth.
 	leastSaveBytes = 4 << 10
+	// overfullSaves is how many saves' worth a range may gather while it cannot conveniently be saved.
+	overfullSaves = 4
 )
 
 // memory is what a Host's replicas take, all together.
@@ -41,6 +44,7 @@ func (m *memory) noteUnstepped(bytes int64) {
 func (h *Host) shareMemory() {
 	unsaved := h.cfg.MemoryBytes / unsavedShare / int64(h.ranges.size()+1)
 	h.memory.saveBytes.Store(min(int64(h.cfg.SaveBytes), max(unsaved, leastSaveBytes)))
+	h.cfg.Store.State.SetKeptMemtableBytes(3 * unsaved) // a buffer that grows by appending has room to spare
 }
 
 // unsavedBytes is about how much has been logged, and has yet to reach the store. It visits every range.

@@ -43,6 +43,12 @@ func (r *Replica) Vacate(before uint32, keep Keep) *raftlog.Fetch {
 	return r.trimmer.vacate(before, keep)
 }
 
+// ShrinkLog gives up what it can of the memory in which the log indexes its entries.
+func (r *Replica) ShrinkLog(keep Keep) {
+	r.Vacate(0, keep) // no segment comes before the first, so nothing is to be carried
+	r.log.Shrink()
+}
+
 // Carry writes the entries that Vacate returned again, at the head of the log, unless the range has changed since.
 func (r *Replica) Carry(whole []*pb.Entry) {
 	if r.log.Base().Index == r.log.Commit {

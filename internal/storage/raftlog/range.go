@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -67,7 +68,8 @@ type Range struct {
 	recorded     promises // in the latest record that has the whole State
 	newest       uint32   // the segment with that record
 	pin          atomic.Uint32
-	recordedBase uint64 // used only in recovery
+	slotBytes    atomic.Int64 // the memory of slots, in use or not
+	recordedBase uint64       // used only in recovery
 }
 
 // slot locates an entry's data on disk.
@@ -185,6 +187,28 @@ func (r *Range) Drop() {
 // Pin is the oldest segment that the range needs. Any goroutine may ask.
 func (r *Range) Pin() uint32 { return r.pin.Load() }
 
+// SlotBytes is the memory in which the range indexes its entries. Any goroutine may ask.
+func (r *Range) SlotBytes() int64 { return r.slotBytes.Load() }
+
+// Shrink gives up the part of that memory which is kept for later entries, unless it is small.
+func (r *Range) Shrink() {
+	if cap(r.slots) > len(r.slots)*3/2 {
+		r.setSlots(slices.Clone(r.slots))
+	}
+}
+
+// setSlots is how the slots are moved to other memory.
+func (r *Range) setSlots(slots []slot) {
+	r.slots = slots
+	r.slotBytes.Store(int64(cap(slots)) * int64(unsafe.Sizeof(slot{})))
+}
+
+// dropSlots is for a range that has no entries left.
+func (r *Range) dropSlots() {
+	r.setSlots(nil)
+	r.terms = nil
+}
+
 // Carry writes the whole range again at the head of the log, so that a range
 // which cannot be trimmed does not keep old segments alive. whole is what
 // FetchAll loaded; if the range has changed since, Carry does nothing.
@@ -222,7 +246,7 @@ func (r *Range) cut(index uint64) {
 	r.slots = r.slots[:len(r.slots)-gone]
 	r.terms = slices.DeleteFunc(r.terms, func(t EntryID) bool { return t.Index >= index })
 	if len(r.slots) == 0 {
-		r.slots, r.terms = nil, nil
+		r.dropSlots()
 	} else {
 		r.lastTerm = r.terms[len(r.terms)-1].Term
 	}
@@ -237,13 +261,14 @@ func (r *Range) forget(base EntryID) {
 	if cap(room) > 32*len(left) {
 		room = make([]slot, 0, min(len(r.slots), 4*len(left)))
 	}
-	r.base, r.slots = base, append(room, left...)
+	r.base = base
+	r.setSlots(append(room, left...))
 	r.uncache(0, max(0, len(r.cached)-len(r.slots)))
 	for len(r.terms) > 1 && r.terms[1].Index <= base.Index+1 {
 		r.terms = r.terms[1:]
 	}
 	if len(r.slots) == 0 {
-		r.slots, r.terms = nil, nil
+		r.dropSlots()
 	} else {
 		r.terms[0].Index = base.Index + 1
 	}

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -96,6 +97,9 @@ func (r *Range) push(term uint64, change bool, data []byte, end position) {
 	if change {
 		s.size |= changeBit
 	}
+	if len(r.slots) == cap(r.slots) {
+		r.setSlots(slices.Grow(r.slots, 1))
+	}
 	r.slots = append(r.slots, s)
 }
 
@@ -123,7 +127,8 @@ func (r *Range) replay(h Header, in *wire.Reader, end position) {
 // resumeAt makes first the index of the next entry to be replayed.
 func (r *Range) resumeAt(first uint64) {
 	if first <= r.base.Index || first > r.Last().Index+1 {
-		r.base, r.slots, r.terms = EntryID{Index: first - 1}, nil, nil
+		r.base = EntryID{Index: first - 1}
+		r.dropSlots()
 	}
 	r.cut(first)
 }

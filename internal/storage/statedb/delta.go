@@ -22,9 +22,10 @@ type Delta struct {
 // Pack empties the memtables into a Delta. The trees are as they were last saved until SaveDelta is given it.
 func (r *Range) Pack() (d Delta) {
 	r.assertUnsealed()
+	mayKeepBytes := r.store.mayKeepBytes()
 	for t := range trees {
 		d.pack(r, t, &r.trees[t].memtable)
-		r.trees[t].memtable.reset()
+		mayKeepBytes -= r.trees[t].memtable.reset(mayKeepBytes)
 	}
 	d.freed, d.newIDBytes, r.freed, r.newIDBytes = r.freed, r.newIDBytes, 0, 0
 	r.lastChange = 0

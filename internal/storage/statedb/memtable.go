@@ -2,7 +2,9 @@ package statedb
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/wire"
@@ -23,10 +25,23 @@ type memtable struct {
 	stemHashes []uint16
 
 	expectBytes, expectPairs int // about the most that recent saves had
+	// shareBytes is the buffer that the table may have, however little is in it. A larger one must be well used, since
+	// only what is in use counts towards a save.
+	shareBytes int
 }
 
 // pair is three offsets in the buffer.
 type pair struct{ key, value, end uint32 }
+
+// endOffset returns that of a pair which ends a buffer of so many bytes. An offset that wrapped would have the table
+// answer with another pair's bytes, and save those. No table comes near that, since each entry's effects are bounded,
+// and the applier saves between entries.
+func endOffset(bufferBytes int) uint32 {
+	if uint64(bufferBytes) > math.MaxUint32 {
+		panic("one entry has put over 4 GiB in a memtable")
+	}
+	return uint32(bufferBytes)
+}
 
 // slot has a part of its key's hash, so that the look-up of a new key reads one cache line.
 type slot struct {
@@ -34,7 +49,10 @@ type slot struct {
 	pair uint32 // a place in pairs plus one, or zero if the slot is empty
 }
 
-func (m *memtable) bytes() int { return len(m.buffer) + 24*len(m.pairs) }
+// pairOverheadBytes is about what a pair takes outside the buffer.
+const pairOverheadBytes = 24
+
+func (m *memtable) bytes() int { return len(m.buffer) + pairOverheadBytes*len(m.pairs) }
 
 func (m *memtable) key(p pair) []byte   { return m.buffer[p.key:p.value] }
 func (m *memtable) value(p pair) []byte { return m.buffer[p.value:p.end] }
@@ -122,7 +140,7 @@ func (m *memtable) put(key, value []byte, hash uint64) uint32 {
 	}
 	start := uint32(len(m.buffer))
 	m.buffer = append(append(m.buffer, key...), value...)
-	m.pairs[s.pair-1] = pair{start, start + uint32(len(key)), uint32(len(m.buffer))}
+	m.pairs[s.pair-1] = pair{start, start + uint32(len(key)), endOffset(len(m.buffer))}
 	return s.pair - 1
 }
 
@@ -147,7 +165,8 @@ func (m *memtable) makeRoom() {
 // takeMemory gives the table its first buffer, or moves a busy one into a spare that is larger, if there is any.
 func (m *memtable) takeMemory() {
 	if m.buffer == nil {
-		m.buffer, m.pairs = make([]byte, 0, m.expectBytes), make([]pair, 0, m.expectPairs)
+		m.expectPairs = min(m.expectPairs, m.shareBytes/pairOverheadBytes)
+		m.buffer, m.pairs = make([]byte, 0, min(m.expectBytes, m.shareBytes)), make([]pair, 0, m.expectPairs)
 	}
 	if len(m.buffer) < busyBytes {
 		return
@@ -158,6 +177,11 @@ func (m *memtable) takeMemory() {
 	default:
 	}
 	if cap(spare.buffer) <= cap(m.buffer) {
+		return
+	}
+	const leastUsedShare = 8
+	if cap(spare.buffer) > max(m.shareBytes, leastUsedShare*len(m.buffer)) {
+		spare.giveUpMemory()
 		return
 	}
 	m.buffer, m.pairs = append(spare.buffer, m.buffer...), append(spare.pairs, m.pairs...)
@@ -184,7 +208,7 @@ func (m *memtable) giveUpMemory() {
 
 // extend adds a pair whose key is new, and will never be looked up. Its value begins at an offset in the buffer.
 func (m *memtable) extend(buffer []byte, valueAt int) {
-	m.pairs = append(m.pairs, pair{key: uint32(len(m.buffer)), value: uint32(valueAt), end: uint32(len(buffer))})
+	m.pairs = append(m.pairs, pair{key: uint32(len(m.buffer)), value: uint32(valueAt), end: endOffset(len(buffer))})
 	m.buffer = buffer
 }
 
@@ -243,16 +267,23 @@ func (m *memtable) rehash(slots []slot) {
 	}
 }
 
-// reset empties the table. It keeps the memory of a busy one, within bounds.
-func (m *memtable) reset() {
-	m.spanned, m.lowest, m.highest = 0, 0, 0
+// SetKeptMemtableBytes bounds the buffers that the emptied memtables of each range keep for its next save.
+func (s *Store) SetKeptMemtableBytes(bytes int64) { s.keptMemtableBytes.Store(max(bytes, 1)) }
+
+func (s *Store) mayKeepBytes() int { return int(cmp.Or(s.keptMemtableBytes.Load(), math.MaxInt32)) }
+
+// reset empties the table. A busy one keeps its memory, if its buffer has no more than so many bytes.
+// It returns the size of the buffer that it has kept.
+func (m *memtable) reset(mayKeepBytes int) (keptBytes int) {
+	m.spanned, m.lowest, m.highest, m.shareBytes = 0, 0, 0, min(mayKeepBytes, maxKeptBytes)
 	// One small save says little: the clock may have called for it just after a full one.
 	m.expectBytes = max(min(len(m.buffer), maxKeptBytes)*9/8, m.expectBytes*3/4)
 	m.expectPairs = max(len(m.pairs)*9/8, m.expectPairs*3/4)
-	if m.expectBytes < busyBytes || cap(m.buffer) > min(4*m.expectBytes, maxKeptBytes) {
+	if m.expectBytes < busyBytes || cap(m.buffer) > min(4*m.expectBytes, m.shareBytes) {
 		m.giveUpMemory()
 	} else {
 		m.buffer, m.pairs, m.stemHashes = m.buffer[:0], m.pairs[:0], m.stemHashes[:0]
 		clear(m.slots)
 	}
+	return cap(m.buffer)
 }

@@ -55,7 +55,7 @@ func (r *Range) Unseal() {
 	s := r.sealed
 	r.sealed, s.owner = nil, nil
 	for t := range trees {
-		s.memtables[t].reset()
+		s.memtables[t].reset(maxKeptBytes)
 	}
 	spareSealed.Put(s)
 	// Otherwise the published table is still needed. What it has of the saved rows stays right, since every Put goes there.

@@ -98,6 +98,8 @@ type Store struct {
 
 	newIDBytes atomic.Int64 // see Range.NoteNewID
 
+	keptMemtableBytes atomic.Int64 // see SetKeptMemtableBytes; zero until that is called
+
 	mu              sync.Mutex
 	ranges          []*Range         // in order of id
 	retired         []*sortedrun.Run // files that committed batches have given up, since the last Flush began

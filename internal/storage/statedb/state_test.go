@@ -311,7 +311,7 @@ func TestALookUpFindsTheNewestValueAmongManyRuns(t *testing.T) {
 		made := r.unsaved(Rows, Bounds{})
 		made[0].lastSave = uint64(save)
 		r.trees[Rows].replace(0, 0, made...)
-		r.trees[Rows].memtable.reset()
+		r.trees[Rows].memtable.reset(maxKeptBytes)
 	}
 	for key := range runs {
 		must(t, r.Get(Rows, fmt.Append(nil, key), func(value []byte) error {

@@ -21,7 +21,7 @@ func TestAScanByStemsFindsWhatItsBoundsContain(t *testing.T) {
 	byStem := 0
 	for step := range 20_000 {
 		if step%200 == 0 {
-			m.reset()
+			m.reset(maxKeptBytes)
 		}
 		key := draw()
 		m.put(key, make([]byte, dice.IntN(1+step%3000/30)), sortedrun.Hash(key)) // so that only some tables are kept
