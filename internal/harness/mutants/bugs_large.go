@@ -29,7 +29,7 @@ var _ = register([]bug{
 		{"storage/statedb/skip.go", "string(name) < s.From;", "len(name) > 0;"},
 	}},
 	{name: "skip-outruns-its-steps", unit: "statemachine/apply", edits: []edit{
-		{applySkip, "if err := m.moveDeadlines(s, math.MaxInt64, math.MaxInt); err", "if err := error(nil); err"},
+		{applySkip, "if !hasCome || !s.HasPassedAll() {", "if !hasCome {"},
 	}},
 	{name: "skip-shows-in-the-time-left", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/listholds.go", "l.skipping = m.meta.Skipping", ""},

@@ -82,8 +82,9 @@ type mergeAttempt struct {
 	askedAt     time.Duration
 	terms       entry.MergeTerms
 	frozenAt    time.Duration // the local time by which the freeze is dated
-	mayLeap     *group        // has been found, since the freeze, to have few enough holds for a leap
 	done        func(error)
+
+	leftCanLeap, rightCanLeap bool // as found since the freeze
 }
 
 func (m *merger) start(h *Host) {
@@ -237,7 +238,7 @@ func (m *merger) noteConfirmed(from keyspace.NodeID, answer mergeMessage) {
 	case t.asked.kind == askReady:
 		m.freeze(t)
 	default:
-		m.after(m.untilClocksShareGrain(t), func() { m.commit(t) })
+		m.inspectFrozen(t)
 	}
 }
 
@@ -274,8 +275,8 @@ func (m *merger) untilClocksShareGrain(t *mergeAttempt) time.Duration {
 	const proposalTime = 5 * time.Millisecond
 	left, right := t.clocksAt(m.host.cfg.Runtime.Now())
 	slower, faster := min(left, right), max(left, right)
-	hasHolds := t.left.applier.holds.Load()+t.right.applier.holds.Load() > 0
-	if !hasHolds || faster-slower > closeClocks+proposalTime || faster+proposalTime <= calendar.Round(slower) {
+	leapIsFree := t.left.applier.holds.Load()+t.right.applier.holds.Load() == 0 && t.leftCanLeap && t.rightCanLeap
+	if leapIsFree || faster-slower > closeClocks+proposalTime || faster+proposalTime <= calendar.Round(slower) {
 		return 0
 	}
 	return calendar.Round(slower) - slower + time.Millisecond
@@ -288,24 +289,21 @@ func (m *merger) commit(t *mergeAttempt) {
 	})
 	within(t.left, done, func(r *replica.Replica) {
 		t.terms.FrozenFor = r.Now() - t.frozenAt // the left range's next entry adds the time after that
-		if leaper := t.leaperAt(r.Now()); leaper != nil && leaper != t.mayLeap {
-			m.inspectLeaper(t, leaper)
+		if !t.isQuickAt(r.Now()) {
+			done(errLongLeap) // the next attempt may need no leap
 			return
+		}
+		if t.left.Format() >= formats.V12 {
+			t.terms.LeftCanLeap, t.terms.RightCanLeap = t.leftCanLeap, t.rightCanLeap
 		}
 		r.ProposeAdmin(entry.AdminCommand{Kind: entry.Merge, Epoch: t.asked.Epoch, Merge: &t.terms}, done)
 	})
 }
 
-// leaperAt returns the range that would have to leap in a merge that is dated by a local time, or nil.
-func (t *mergeAttempt) leaperAt(now time.Duration) *group {
-	left, right := t.clocksAt(now)
-	switch _, leftLeap, rightLeap := calendar.Align(left, right); {
-	case leftLeap > 0:
-		return t.left
-	case rightLeap > 0:
-		return t.right
-	}
-	return nil
+// isQuickAt reports whether a merge that is dated by a local time would need no long leap.
+func (t *mergeAttempt) isQuickAt(now time.Duration) bool {
+	_, leftLeap, rightLeap := calendar.Align(t.clocksAt(now))
+	return (leftLeap == 0 || t.leftCanLeap) && (rightLeap == 0 || t.rightCanLeap)
 }
 
 // clocksAt returns what the ranges' clocks would read in such a merge. The right range must have frozen.
@@ -313,22 +311,30 @@ func (t *mergeAttempt) clocksAt(now time.Duration) (left, right time.Duration) {
 	return t.left.applier.shared.Load().ClockAt(now), t.right.applier.shared.Load().Clock() + now - t.frozenAt
 }
 
-// inspectLeaper commits a merge only if its leap would be quick. The first inspection does not ensure that: holds may
-// have come since, and it passes over close clocks, which still need a leap if the proposal is a little late.
-func (m *merger) inspectLeaper(t *mergeAttempt, leaper *group) {
-	next := m.then(t, func(t *mergeAttempt) {
-		t.mayLeap = leaper
-		m.commit(t)
+// inspectFrozen finds out which of the ranges could leap, and goes on to commit. The first inspection does not settle
+// that: holds or a Skip may have come since, and it passes over close clocks, which need a leap if the proposal is late.
+func (m *merger) inspectFrozen(t *mergeAttempt) {
+	next := m.then(t, func(t *mergeAttempt) { m.after(m.untilClocksShareGrain(t), func() { m.commit(t) }) })
+	t.left.inspectLeap(&t.leftCanLeap, func(err error) {
+		t.right.inspectLeap(&t.rightCanLeap, func(other error) { next(cmp.Or(err, other)) })
 	})
-	leaper.applier.do(func() (err error) {
-		isQuick := false
-		if machine := leaper.applier.machine; machine != nil {
-			isQuick, err = m.host.leapsQuickly(machine)
+}
+
+// inspectLeap finds out whether a leap of the range would be quick. It refuses a range that has a Skip pending, since
+// the merge's entry would have to take all its steps.
+func (g *group) inspectLeap(isQuick *bool, done func(error)) {
+	g.applier.do(func() (err error) {
+		machine := g.applier.machine
+		if machine != nil {
+			*isQuick, err = g.host.leapsQuickly(machine)
 		}
-		if isQuick && err == nil {
-			next(nil)
-		} else {
-			next(errLongLeap) // the next attempt may need no leap
+		switch {
+		case machine == nil || err != nil:
+			done(ErrNoReplica)
+		case machine.Meta().Skipping.IsPending():
+			done(calendar.ErrSkipping)
+		default:
+			done(nil)
 		}
 		return err
 	})

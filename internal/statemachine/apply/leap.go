@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/holds"
@@ -23,10 +24,12 @@ import (
 const (
 	// maxLeapPairs is what a leap can rewrite well within the time that a merge may take.
 	maxLeapPairs = 10_000
+	// maxLeapScanPairs is how many settled ids it can pass over in that time.
+	maxLeapScanPairs = 200_000
 	// maxLeapPairsOfKey keeps the change of one key within a page of the history.
 	maxLeapPairsOfKey = 4096
-	// cartBytesPerPair is how much of a cart's record costs as much as one pair.
-	cartBytesPerPair = 128
+	// leapBytesPerPair is how much of a hold's name or a cart's record costs as much as one pair.
+	leapBytesPerPair = 128
 )
 
 // timedKey is all that one key has which awaits a time of the range's clock.
@@ -41,8 +44,15 @@ type timedPair struct {
 	expiry        time.Duration
 }
 
-// CanLeap reports whether the range has so few live holds and carts that a leap would be quick.
+// CanLeap reports whether the range has so few live holds and carts that a leap would be quick. Holds that have ended
+// before their time count too, for as long as a leap would have to look them up.
 func (m *Machine) CanLeap() (bool, error) {
+	if m.meta.Format >= formats.V11 { // an earlier format could not skip instead
+		bounds := statedb.IDs.Bounds(m.meta.Range.Span)
+		if isQuick, err := m.trees.ScansQuicklySince(bounds, m.meta.Clock, maxLeapScanPairs, maxLeapPairs); !isQuick {
+			return false, err
+		}
+	}
 	keys, complete, err := m.timedKeys(maxLeapPairs)
 	for _, k := range keys {
 		complete = complete && len(k.pairs) <= maxLeapPairsOfKey
@@ -67,7 +77,8 @@ func (m *Machine) timedKeys(limitPairs int) (keys map[string]timedKey, complete 
 		if h.Outcome.Fate == rules.Live || statedb.IsExpiryName(name) {
 			p := timedPair{bytes.Clone(name), bytes.Clone(payload), expiry}
 			key, _ := statedb.SplitName(p.name)
-			keys[key], limitPairs = timedKey{pairs: append(keys[key].pairs, p)}, limitPairs-1
+			keys[key] = timedKey{pairs: append(keys[key].pairs, p)}
+			limitPairs -= 1 + len(name)/leapBytesPerPair
 		}
 		return malformed == nil && limitPairs >= 0
 	})
@@ -75,7 +86,7 @@ func (m *Machine) timedKeys(limitPairs int) (keys map[string]timedKey, complete 
 		if statedb.IsCartName(name) {
 			key, _ := statedb.SplitName(bytes.Clone(name))
 			_, record := statedb.SplitTimestamp(value)
-			keys[key], limitPairs = timedKey{keys[key].pairs, string(record)}, limitPairs-1-len(record)/cartBytesPerPair
+			keys[key], limitPairs = timedKey{keys[key].pairs, string(record)}, limitPairs-1-len(record)/leapBytesPerPair
 		}
 		return limitPairs >= 0
 	})

@@ -83,7 +83,7 @@ func (m *Machine) merge(header entry.Header, terms *entry.MergeTerms) (Effect, e
 		return Effect{}, err
 	}
 
-	clock, leftLeap, rightLeap := calendar.Align(m.meta.Clock, right.meta.Clock)
+	clock, leftLeap, rightLeap, delay := calendar.AlignFairly(m.side(terms.LeftCanLeap), right.side(terms.RightCanLeap))
 	if clock < forgotten { // a new id would be forgotten as it was stored; only a clock that has stood still is so close
 		clock, leftLeap, rightLeap = clock+calendar.Grain, leftLeap+calendar.Grain, rightLeap+calendar.Grain
 	}
@@ -91,6 +91,9 @@ func (m *Machine) merge(header entry.Header, terms *entry.MergeTerms) (Effect, e
 		return Effect{}, err
 	}
 	merged := mergedMeta(&m.meta, &right.meta)
+	if merged.Format >= formats.V12 {
+		merged.MergeDelay = delay
+	}
 	if err := m.trees.Absorb(right.trees, &merged, right.tombstone); err != nil {
 		return Effect{}, err
 	}
@@ -102,6 +105,10 @@ func (m *Machine) merge(header entry.Header, terms *entry.MergeTerms) (Effect, e
 	m.noteSaved(&m.meta)
 	m.event(observe.MergeCommitted)
 	return Effect{Range: merged.Range}, nil
+}
+
+func (m *Machine) side(canLeap bool) calendar.Side {
+	return calendar.Side{Clock: m.meta.Clock, Delay: m.meta.MergeDelay, HasHolds: m.Holds() > 0, CanLeap: canLeap}
 }
 
 // upgradeTo migrates a range whose neighbour has switched to a later format before it.

@@ -25,6 +25,10 @@ import (
 // that sets a deadline allows for the stretch too, if the steps have passed its name. So every deadline keeps its real
 // time throughout: see statedb.Skipping.
 //
+// From format 12 no entry takes more than a step, whose bytes are bounded too. The steps first count their work, and the
+// stretch is announced only then (skipsteps.go). If they are late all the same, as after an outage, the clock runs on
+// into the stretch, and skips when they are done. A deadline that has been moved and falls due meanwhile is late.
+//
 // The steps follow from the entries' headers alone. They need no leader's memory, and go on in both halves of a split.
 
 const (
@@ -33,6 +37,8 @@ const (
 	skipPairsPerSec, movedPairs = 400_000, 8
 	// A step does the work of the time since the last, which is at least skipPeriod, but of no more than longestStep.
 	skipPeriod, longestStep = 10 * time.Millisecond, 100 * time.Millisecond
+	// Steps that are late go so many times as fast, since holds may be waiting for them.
+	lateHaste = 3
 	// cartPairBytes is about the least that a pair of the Carts has.
 	cartPairBytes = 64
 )
@@ -44,13 +50,18 @@ const maxClock = 200 * 365 * 24 * time.Hour
 func (m *Machine) CanSkip(by time.Duration) bool { return by <= maxClock-m.meta.Clock }
 
 // SkipCommand returns the command with which the range would gain so much on its clock, to the nearest Grain.
-// It allows the steps twice the time that they should need.
+// Its At is an estimate, which only format 11 goes by.
 func (m *Machine) SkipCommand(by time.Duration) entry.AdminCommand {
 	pairs := int64(m.Holds())*movedPairs + m.shared.CartBytes()/cartPairBytes
 	return entry.AdminCommand{
 		Kind: entry.Skip, Epoch: m.meta.Range.Epoch,
-		Skip: calendar.Skip{At: time.Second + 2*time.Duration(pairs)*(time.Second/skipPairsPerSec), By: by.Round(calendar.Grain)},
+		Skip: calendar.Skip{At: timeForSteps(pairs), By: by.Round(calendar.Grain)},
 	}
+}
+
+// timeForSteps returns twice the time that the steps should need for so many pairs.
+func timeForSteps(pairs int64) time.Duration {
+	return time.Second + 2*time.Duration(pairs)*(time.Second/skipPairsPerSec)
 }
 
 // beginSkip takes an entry's Skip, whose At counts from now. It reports whether the range could.
@@ -62,7 +73,9 @@ func (m *Machine) beginSkip(s calendar.Skip) bool {
 	if !isSound || m.meta.Format < formats.V11 || m.meta.Skipping.IsPending() {
 		return false
 	}
-	s.At = calendar.Round(m.meta.Clock + s.At)
+	if s.At = calendar.Round(m.meta.Clock + s.At); m.meta.Format >= formats.V12 {
+		s.At = statedb.Undecided
+	}
 	m.meta.Skipping = statedb.Skipping{Skip: s, Tree: statedb.IDs, PaidTo: m.meta.Clock}
 	return true
 }
@@ -82,26 +95,30 @@ func (m *Machine) holdDeadline(c *command.Command) time.Duration {
 
 // skipDue returns the time of the clock at which a pending Skip needs another entry.
 func (m *Machine) skipDue() time.Duration {
-	if s := &m.meta.Skipping; !s.HasPassedAll() {
+	switch s := &m.meta.Skipping; {
+	case s.HasPassedAll():
+		return s.At + time.Millisecond
+	case m.meta.Format >= formats.V12:
+		return s.PaidTo + skipPeriod
+	default:
 		return min(s.PaidTo+skipPeriod, s.At+time.Millisecond)
 	}
-	return m.meta.Skipping.At + time.Millisecond
 }
 
-// goOnSkipping follows the advance of the clock by an entry, while a Skip is pending. It takes a step, or else makes
-// the Skip, after all the steps that are left.
+// goOnSkipping follows the advance of the clock by an entry, while a Skip is pending. It takes a step if one is due,
+// and makes the Skip once its time has come and no step is left.
 func (m *Machine) goOnSkipping() error {
 	s := &m.meta.Skipping
-	if m.meta.Clock <= s.At {
-		owed := m.meta.Clock - s.PaidTo
-		if owed < skipPeriod || s.HasPassedAll() {
-			return nil
-		}
-		s.PaidTo = m.meta.Clock
-		return m.moveDeadlines(s, math.MaxInt64, int(min(owed, longestStep)*skipPairsPerSec/time.Second))
-	}
-	if err := m.moveDeadlines(s, math.MaxInt64, math.MaxInt); err != nil {
+	hasCome := m.meta.Clock > s.At
+	if err := m.moveDeadlines(s, math.MaxInt64, m.payForStep(hasCome)); err != nil {
 		return err
+	}
+	if s.IsCounting() && s.HasPassedAll() {
+		skip := calendar.Skip{At: calendar.Round(m.meta.Clock + timeForSteps(s.Counted)), By: s.By}
+		*s = statedb.Skipping{Skip: skip, Tree: statedb.IDs, PaidTo: m.meta.Clock}
+	}
+	if !hasCome || !s.HasPassedAll() {
+		return nil
 	}
 	m.trees.Publish() // a reader must not judge a row that has yet to be moved by the new clock
 	m.advanceClock(s.By)
@@ -109,11 +126,28 @@ func (m *Machine) goOnSkipping() error {
 	return nil
 }
 
+// payForStep returns the pairs of the step that the present entry takes, which are none if it comes too soon.
+func (m *Machine) payForStep(isLate bool) (pairs int) {
+	s := &m.meta.Skipping
+	owed := m.meta.Clock - s.PaidTo
+	switch {
+	case isLate && m.meta.Format < formats.V12:
+		return math.MaxInt
+	case owed < skipPeriod || s.HasPassedAll():
+		return 0
+	case isLate:
+		owed = min(owed, longestStep) * lateHaste
+	}
+	s.PaidTo = m.meta.Clock
+	return int(min(owed, longestStep) * skipPairsPerSec / time.Second)
+}
+
 // skipAtOnce makes a pending Skip early, for a merge that a leader has proposed without knowing of it. The deadlines
 // that come before the stretch must then be moved as well.
 func (m *Machine) skipAtOnce() error {
 	s := &m.meta.Skipping
-	if !s.IsPending() {
+	if !s.IsPending() || s.IsCounting() { // nothing has been moved
+		*s = statedb.Skipping{}
 		return nil
 	}
 	earlier := statedb.Skipping{Skip: calendar.Skip{By: s.By}, Tree: statedb.IDs}
@@ -139,13 +173,18 @@ func (m *Machine) endSkip() {
 func (m *Machine) moveDeadlines(s *statedb.Skipping, upTo time.Duration, pairs int) error {
 	defer m.forgetLastStored()
 	over := func(deadline time.Duration) time.Duration {
-		if deadline > upTo {
+		hasPassed := m.meta.Format >= formats.V12 && calendar.Round(deadline) < m.meta.Clock
+		if deadline > upTo || hasPassed {
 			return deadline
 		}
 		return s.Over(deadline)
 	}
+	find := m.findDeadlines
+	if m.meta.Format < formats.V12 {
+		find = m.findDeadlinesInFormat11
+	}
 	for pairs > 0 && !s.HasPassedAll() {
-		found, next, err := m.findDeadlines(s, &pairs)
+		found, next, err := find(s, &pairs)
 		for i := 0; i < len(found) && err == nil; i++ {
 			m.meta.Logical++
 			if s.Tree == statedb.IDs {
@@ -167,9 +206,8 @@ func (m *Machine) moveDeadlines(s *statedb.Skipping, upTo time.Duration, pairs i
 // A deadlined pair is a live hold, or the record of an unfinished cart.
 type deadlined struct{ name, value []byte }
 
-// findDeadlines returns those from where s has come to, and the name from which to go on, if the tree has more.
-// It takes what it looks at from pairs, and counts only the pairs that every replica is sure to see.
-func (m *Machine) findDeadlines(s *statedb.Skipping, pairs *int) (found []deadlined, next string, err error) {
+// findDeadlinesInFormat11 is findDeadlines without regard to bytes, or to the holds that have ended.
+func (m *Machine) findDeadlinesInFormat11(s *statedb.Skipping, pairs *int) (found []deadlined, next string, err error) {
 	bounds, since := s.Tree.Bounds(m.meta.Range.Span), max(m.meta.Clock, s.At+time.Millisecond)
 	bounds.Lower = []byte(max(string(bounds.Lower), s.From))
 	visit := func(name, value []byte) bool {

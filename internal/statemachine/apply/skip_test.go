@@ -24,6 +24,8 @@ type skipModel struct {
 	last      map[keyspace.RangeID]time.Duration // when each range had its last entry
 	deadlines map[[2]string]time.Duration        // by key and hold, or by a cart's name alone
 	names     [][2]string
+	// mayBeLateWhileStepsAre allows a deadline to be late, but not early, until a Skip that is overdue has been made.
+	mayBeLateWhileStepsAre bool
 }
 
 const skipKeys = 7
@@ -126,9 +128,12 @@ func (w *skipModel) timeLeft() map[[2]string]time.Duration {
 func (w *skipModel) check() {
 	const slack = 3 * calendar.Grain
 	left := w.timeLeft()
+	meta := &w.owner("k0").meta
+	mayBeLate := w.mayBeLateWhileStepsAre && meta.Skipping.IsPending() && meta.Clock > meta.Skipping.At
 	for name, deadline := range w.deadlines {
 		told, isLive := left[name]
-		if !isLive && w.now <= deadline || isLive && (w.now+told > max(deadline, w.now)+slack || w.now > deadline+slack) {
+		isLate := w.now+told > max(deadline, w.now)+slack || w.now > deadline+slack && !mayBeLate
+		if !isLive && w.now <= deadline || isLive && isLate {
 			w.t.Fatalf("at %v, %q is live (%v) for %v, and is due at %v", w.now, name, isLive, told, deadline)
 		}
 	}
@@ -140,7 +145,7 @@ func (w *skipModel) goOn(d time.Duration, midway func()) {
 		if w.act(); w.IntN(100) == 0 {
 			w.check()
 		}
-		if s := &w.owner("k0").meta.Skipping; midway != nil && s.From != "" {
+		if s := &w.owner("k0").meta.Skipping; midway != nil && s.From != "" && !s.IsCounting() {
 			midway()
 			midway = nil
 		}
@@ -164,6 +169,12 @@ func (w *skipModel) mergeAtOnce() {
 }
 
 func TestEveryDeadlineKeepsItsRealTimeWhileTheClockSkips(t *testing.T) {
+	for _, format := range []formats.Version{formats.V11, formats.V12} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { skipAmongDeadlines(t, format) })
+	}
+}
+
+func skipAmongDeadlines(t *testing.T, format formats.Version) {
 	for name, test := range map[string]struct {
 		skip   calendar.Skip
 		midway func(*skipModel)
@@ -180,6 +191,9 @@ func TestEveryDeadlineKeepsItsRealTimeWhileTheClockSkips(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newSkipModel(t, uint64(len(name)))
+			if w.switchedTo(format); format >= formats.V12 && name == "without entries" {
+				w.mayBeLateWhileStepsAre = true
+			}
 			for range 2500 {
 				w.act()
 			}

@@ -89,6 +89,9 @@ const Skip Kind = 40
 // skipTag is that of AdminCommand.Skip.
 const skipTag byte = 40
 
+// These are the tags of the MergeTerms that format 12 adds.
+const leftCanLeapTag, rightCanLeapTag byte = 60, 61
+
 // paddingTag is that of AdminCommand.Padding.
 const paddingTag byte = 33
 
@@ -245,6 +248,8 @@ func (c *AdminCommand) appendOptional(b []byte) []byte {
 	}
 	if c.Kind == Merge {
 		b = c.Merge.append(append(b, mergeTag))
+		b = wire.OptionalFlag(b, leftCanLeapTag, c.Merge.LeftCanLeap)
+		b = wire.OptionalFlag(b, rightCanLeapTag, c.Merge.RightCanLeap)
 	}
 	if c.Kind == Skip {
 		b = wire.Int(wire.Int(append(b, skipTag), c.Skip.At), c.Skip.By)
@@ -273,6 +278,14 @@ func (c *AdminCommand) readOptional(r *wire.Reader) {
 			c.Freeze = keyspace.ReadFreeze(r)
 		case mergeTag:
 			c.Merge = readMergeTerms(r)
+		case leftCanLeapTag, rightCanLeapTag:
+			if c.Merge == nil {
+				r.Fail()
+			} else if tag == leftCanLeapTag {
+				c.Merge.LeftCanLeap = true
+			} else {
+				c.Merge.RightCanLeap = true
+			}
 		default:
 			r.Fail()
 		}

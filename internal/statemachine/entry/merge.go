@@ -30,6 +30,8 @@ type MergeTerms struct {
 	FrozenFor time.Duration
 	// Each range takes one of these pegs first, unless it is zero; see dedup.Table.StretchedPeg.
 	LeftPeg, RightPeg ticks.Peg
+	// These say that a leap of that range would be quick. They are optional fields of the entry, from format 12.
+	LeftCanLeap, RightCanLeap bool
 }
 
 func (t *MergeTerms) append(b []byte) []byte {
@@ -37,7 +39,10 @@ func (t *MergeTerms) append(b []byte) []byte {
 }
 
 func readMergeTerms(r *wire.Reader) *MergeTerms {
-	return &MergeTerms{keyspace.ReadDescriptor(r), time.Duration(r.Int()), ticks.ReadPeg(r), ticks.ReadPeg(r)}
+	return &MergeTerms{
+		Right: keyspace.ReadDescriptor(r), FrozenFor: time.Duration(r.Int()),
+		LeftPeg: ticks.ReadPeg(r), RightPeg: ticks.ReadPeg(r),
+	}
 }
 
 // IsMerge reports, without decoding, whether e is of the kind Merge.

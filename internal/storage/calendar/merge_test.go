@@ -1,6 +1,8 @@
 package calendar
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -45,5 +47,43 @@ func TestAUnionOmitsNoTime(t *testing.T) {
 	}
 	if len(both) != 0 {
 		t.Errorf("without its holds it has %v", both)
+	}
+}
+
+func TestTheDelaysOfManyMergesDoNotAddUp(t *testing.T) {
+	for name, pick := range map[string]func(random *rand.Rand, ranges int) int{
+		"from the left":  func(*rand.Rand, int) int { return 0 },
+		"from the right": func(_ *rand.Rand, ranges int) int { return ranges - 2 },
+		"anywhere":       func(random *rand.Rand, ranges int) int { return random.IntN(ranges - 1) },
+	} {
+		// Each range has one hold. Its distance from the clock tells how late it has become.
+		type merged struct {
+			Side
+			deadlines []time.Duration
+		}
+		random, ranges := rand.New(rand.NewPCG(1, 2)), make([]merged, 1000)
+		for i := range ranges {
+			clock := time.Duration(random.Int64N(int64(time.Minute)))
+			ranges[i] = merged{Side{Clock: clock, HasHolds: true, CanLeap: true}, []time.Duration{clock}}
+		}
+		for len(ranges) > 1 {
+			i := pick(random, len(ranges))
+			clock, leftLeap, rightLeap, delay := AlignFairly(ranges[i].Side, ranges[i+1].Side)
+			both := merged{Side: Side{Clock: clock, Delay: delay, HasHolds: true, CanLeap: true}}
+			for side, leap := range []time.Duration{leftLeap, rightLeap} {
+				if leap%Grain != 0 || Round(clock) < Round(ranges[i+side].Clock) {
+					t.Fatalf("%s: %+v leaps by %v to %v", name, ranges[i+side].Side, leap, clock)
+				}
+				for _, deadline := range ranges[i+side].deadlines {
+					both.deadlines = append(both.deadlines, deadline+leap)
+				}
+			}
+			ranges = slices.Replace(ranges, i, i+2, both)
+		}
+		all := ranges[0]
+		least, most := slices.Min(all.deadlines)-all.Clock, slices.Max(all.deadlines)-all.Clock
+		if least < 0 || most != all.Delay || most > 5*Grain {
+			t.Errorf("%s: holds are from %v to %v late, and the Delay is %v", name, least, most, all.Delay)
+		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
 // The tree of IDs has a whole id window of records, a day's by default, and half or more of them lie in its oldest run.
@@ -22,6 +24,21 @@ func (r *Range) ScanSince(b Bounds, since time.Duration, visit func(name, value 
 	e := r.Excerpt(IDs, b)
 	defer e.Close()
 	return e.scanSince(r.lookahead.fetchedPages(), b, since, visit)
+}
+
+// ScansQuicklySince reports whether ScanSince would read no more than so many pairs, of which no more than so many are
+// recent. Those include the pairs that it would never visit, since later ones hide them. Replicas differ in that.
+func (r *Range) ScansQuicklySince(b Bounds, since time.Duration, pairs, recentPairs int) (bool, error) {
+	e := r.Excerpt(IDs, b)
+	defer e.Close()
+	m := sortedrun.NewMergeSince(e.runs, b.Lower, b.Upper, since)
+	for pairs >= 0 && recentPairs >= 0 && m.Next() {
+		pairs--
+		if at, _ := SplitTimestamp(m.Value); since <= at && at < Forever {
+			recentPairs--
+		}
+	}
+	return pairs >= 0 && recentPairs >= 0, m.Close()
 }
 
 // BytesPerID estimates the logical size of a pair of the IDs.

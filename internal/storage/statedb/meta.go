@@ -80,6 +80,9 @@ type Meta struct {
 	Seam string
 	// Skipping is a stretch that the Clock is about to leave out, ahead of a merge. Both halves of a split go on with it.
 	Skipping Skipping
+	// MergeDelay is the most by which merges may have made any live hold late; see calendar.Align. It is zero before
+	// format 12. Both halves of a split begin with it.
+	MergeDelay time.Duration
 
 	Bytes     int64  // of the rows
 	Estimated bool   // a split has halved that blindly
@@ -132,6 +135,9 @@ const (
 	skippingTag
 )
 
+// Format 12 adds this.
+const mergeDelayTag byte = 60
+
 // formatTag is written first, so that a build which cannot read the rest can still say why.
 const formatTag, rehearsedTag byte = 32, 255
 
@@ -182,6 +188,7 @@ func (m *Meta) Append(b []byte) []byte {
 		b = m.Parting.append(append(b, partingTag))
 	}
 	b = wire.OptionalBytes(b, seamTag, m.Seam)
+	b = wire.OptionalUint(b, mergeDelayTag, m.MergeDelay)
 	b = wire.OptionalFlag(b, estimatedTag, m.Estimated)
 	b = wire.OptionalUint(b, versionTag, m.Version)
 	b = wire.OptionalBytes(b, format8Tag, m.Format8)
@@ -273,6 +280,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.HasEmbedded = true
 	case skippingTag:
 		m.Skipping = readSkipping(r)
+	case mergeDelayTag:
+		m.MergeDelay = time.Duration(r.Uint())
 	case partingTag:
 		m.Parting = readParting(r)
 	case seamTag:
