@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -108,25 +106,14 @@ func TestOneFullDiskStopsNoReaderThatKeepsUp(t *testing.T) {
 
 func TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp(t *testing.T) {
 	t.Parallel()
-	if lost := floodBesideReader(t, false); lost != nil {
-		t.Errorf("with memory to spare: %v", lost)
-	}
-	knownissue.Expect(t, "history-gives-way", floodBesideReader(t, true))
-}
-
-func floodBesideReader(t *testing.T, nearsMemoryLimit bool) error {
-	tuning := host.DefaultTuning(1, 64<<20)
-	tuning.NearsMemoryLimit = func() bool { return nearsMemoryLimit }
-	w := tunedTestCluster(t, 1, tuning)
+	w := newTestCluster(t, 1)
 	f := followFeed(w.Cluster)
 	first := f.first
 	for i := range 300 {
 		set := command.Command{Op: command.Set, Value: fmt.Sprint(i, strings.Repeat("v", 256<<10))}
 		f.ask(command.Request{Key: "0", Commands: []command.Command{set}})
 	}
-	var lost error
 	if w.Run(5 * time.Second); f.first != first {
-		lost = errors.New("a reader that kept up had to start again")
+		t.Error("a reader that kept up had to start again")
 	}
-	return lost
 }

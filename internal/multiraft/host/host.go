@@ -100,8 +100,6 @@ type Tuning struct {
 	Cores       int
 	MemoryBytes int64
 	IDWindow    time.Duration // with which the node would found a cluster
-	// NearsMemoryLimit reports whether the process has little of MemoryBytes left.
-	NearsMemoryLimit func() bool
 
 	TrimEntries        uint64        // a range is due for trimming after this many
 	LogBytes           int64         // beyond this, the log is trimmed whoever needs it; but see diskspace.LogLoan
@@ -146,8 +144,7 @@ type Tuning struct {
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
 		Cores: cores, MemoryBytes: memoryBytes, IDWindow: ticks.DefaultWindow,
-		NearsMemoryLimit: func() bool { return true }, // for lack of a measure
-		TrimEntries:      10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
+		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 1 << 20, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		CompareRangeRate: 25, CompareNodeRate: 2000, PipelineCommands: lookaheadWrites,
@@ -329,9 +326,8 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 	h.compactor = upkeep.NewCompactor(workers, h.flusher)
 	h.leaderships.host, h.leaderships.warmer = h, upkeep.NewWarmer(workers)
 	h.history = retention.New(retention.Config{
-		Self: h.self.Node, Store: cfg.Store, Disk: h.disk, Runtime: rt, Liveness: cfg.Liveness, Observer: cfg.Observer,
-		ReviewPeriod: janitorPeriod, FloodBytesPerSec: max(cfg.MemoryBytes/floodShare, leastShareBytes),
-		NearsMemoryLimit: cfg.NearsMemoryLimit, Window: cfg.HistoryWindow,
+		Self: h.self.Node, Store: cfg.Store, Disk: h.disk, Liveness: cfg.Liveness, Observer: cfg.Observer,
+		Window: cfg.HistoryWindow,
 	})
 	h.health.host = h
 	h.stalls = stall.New(stall.Config{Store: cfg.Store, Liveness: cfg.Liveness, Space: h.disk.Space, QueueDelay: h.admission.Delay})

@@ -11,7 +11,6 @@ const (
 	unsyncedShare = 32 // followers take no entries until the log has caught up
 	unsavedShare  = 32 // ranges save sooner, and keep smaller memtables between their saves
 	slotsShare    = 16 // the index of the log: see janitor.keepSlotsWithinShare
-	floodShare    = 8  // of large values, in each second: see retention.Config
 
 	// leastShareBytes is the smallest share that is enforced by refusing.
 	leastShareBytes = 8 << 20

@@ -12,7 +12,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/diskspace"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/storage/datadir"
@@ -28,9 +27,9 @@ const (
 
 	// NoRoom is the least room that can be stated, since zero stands for no limit in a health.State.
 	NoRoom = time.Nanosecond
-	// stalled and flooded are stated by a node that is short of memory, as one that catches up can be. A shorter
+	// stalled is stated by a node whose compactions are far behind, as those of one that catches up can be. A shorter
 	// window would not relieve it, since it would still record each change. So the range keeps all or nothing.
-	stalled, flooded = 2 * NoRoom, 3 * NoRoom
+	stalled = 2 * NoRoom
 	// Unlimited is room for any window.
 	Unlimited = time.Duration(math.MaxInt64)
 )
@@ -40,14 +39,8 @@ type Config struct {
 	Self     keyspace.NodeID
 	Store    *datadir.Store
 	Disk     *diskspace.Budget
-	Runtime  sched.Runtime
 	Liveness *liveness.Tracker
 	Observer observe.Observer
-	// ReviewPeriod is how often Review is called, on a node that is not idle.
-	ReviewPeriod time.Duration
-	// FloodBytesPerSec is the rate of large values beyond which a node that NearsMemoryLimit is flooded.
-	FloodBytesPerSec int64
-	NearsMemoryLimit func() bool
 	// Window returns for how long the cluster keeps its changes, in whole seconds.
 	Window func() time.Duration
 }
@@ -61,28 +54,10 @@ type Budget struct {
 	leastRoom atomic.Int64
 	// leastKept is how far back the histories of all the ranges that are led here are complete.
 	leastKept atomic.Int64
-
-	// These belong to Review.
-	largeBytes               int64
-	reviewedAt, floodedUntil time.Duration
 }
 
 // New returns a Budget that has room for any window, until its first Review.
 func New(cfg Config) *Budget { return &Budget{cfg: cfg} }
-
-// isFlooded reports whether large values have lately come faster than the node has the memory to store them twice.
-// Their copies are garbage for the collector, which can fall behind. For as long as it does not, any rate will do.
-func (b *Budget) isFlooded() bool {
-	const pause = 30 * time.Second
-	cfg := &b.cfg
-	now, total := cfg.Runtime.Now(), cfg.Store.State.LargeChangeBytes()
-	bearable := float64(cfg.FloodBytesPerSec) * max(now-b.reviewedAt, cfg.ReviewPeriod).Seconds()
-	if float64(total-b.largeBytes) > bearable && cfg.NearsMemoryLimit() {
-		b.floodedUntil = now + pause
-	}
-	b.largeBytes, b.reviewedAt = total, now
-	return now < b.floodedUntil
-}
 
 // Review follows a check of the disk, at a cluster time. It then has reviewRanges visit the node's ranges, which returns
 // the least of their rooms, and of how far back their histories are complete. Calls must not overlap.
@@ -95,13 +70,11 @@ func (b *Budget) Review(now time.Duration, reviewRanges func(now time.Duration) 
 			room = max(space.Fits(budget, now), NoRoom)
 		}
 	}
-	switch isFlooded, isStalled := b.isFlooded(), b.cfg.Store.State.HistoryStalled(); {
-	case (isFlooded || isStalled) && room != 0: // the disk needs its trim all the same
+	switch isStalled := b.cfg.Store.State.HistoryStalled(); {
+	case isStalled && room != 0: // the disk needs its trim all the same
 		room = NoRoom
 	case isStalled:
 		room = stalled
-	case isFlooded:
-		room = flooded
 	}
 	b.bytes.Store(space.Bytes)
 	b.room.Store(int64(room))
@@ -150,21 +123,16 @@ func (b *Budget) RoomIn(d *keyspace.Descriptor, full keyspace.NodeID) time.Durat
 }
 
 func roomAmong(d *keyspace.Descriptor, roomOn func(keyspace.NodeID) (room time.Duration, live bool)) time.Duration {
-	// A flood of the range's own reaches all its members, so one that is down is no sign of it.
-	isFlooded := !d.HasQuorum(func(m keyspace.Member) bool {
-		room, _ := roomOn(m.Node)
-		return room > flooded
-	})
 	quorumKeeps := func(window time.Duration) bool {
 		return d.HasQuorum(func(m keyspace.Member) bool {
 			room, live := roomOn(m.Node)
-			return live && (room >= window || room == flooded && !isFlooded)
+			return live && room >= window
 		})
 	}
 	least, assured := Unlimited, time.Duration(0)
 	for _, m := range d.Members {
 		room, _ := roomOn(m.Node)
-		if overruled := room == flooded && !isFlooded || room == stalled && quorumKeeps(time.Second); !overruled {
+		if overruled := room == stalled && quorumKeeps(time.Second); !overruled {
 			least = min(least, room)
 		}
 	}

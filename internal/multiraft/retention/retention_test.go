@@ -38,15 +38,12 @@ func TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory(t *testing.T) {
 	const down = 0
 	d := &keyspace.Descriptor{Members: []keyspace.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
 	for rooms, want := range map[[3]time.Duration]time.Duration{
-		{Unlimited, Unlimited, flooded}:   Unlimited,
 		{Unlimited, Unlimited, stalled}:   Unlimited,
-		{Unlimited, down, flooded}:        Unlimited,
-		{Unlimited, time.Minute, flooded}: time.Minute,
+		{Unlimited, time.Minute, stalled}: time.Minute,
 		{Unlimited, Unlimited, NoRoom}:    minorityWindow,
-		{Unlimited, flooded, flooded}:     0,
-		{flooded, down, stalled}:          0,
+		{Unlimited, stalled, stalled}:     0,
 		{Unlimited, down, stalled}:        0,
-		{Unlimited, NoRoom, flooded}:      0,
+		{Unlimited, down, NoRoom}:         0,
 	} {
 		got := roomAmong(d, func(node keyspace.NodeID) (time.Duration, bool) {
 			return cmp.Or(rooms[node-1], Unlimited), rooms[node-1] != down

@@ -68,15 +68,6 @@ func newMemoryDivider(budget memoryBudget) *memoryDivider {
 	return d
 }
 
-// nearsLimit reports whether the process has little memory left, even if the pool gives back all that it has been lent.
-// That is taken to be so on a system that does not say.
-func (d *memoryDivider) nearsLimit() bool {
-	const tightPercent = 90
-	lentBytes := max(d.pool.ResidentBytes()-d.budget.leastPool(), 0)
-	residentBytes := resident.Bytes()
-	return residentBytes == 0 || residentBytes-lentBytes > int64(d.budget)/100*tightPercent
-}
-
 // run never returns.
 func (d *memoryDivider) run() {
 	const (

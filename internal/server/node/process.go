@@ -65,7 +65,6 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) (host.Tuning,
 		})
 	}
 	tuning := host.DefaultTuning(runtime.GOMAXPROCS(0), memoryBytes)
-	tuning.NearsMemoryLimit = divider.nearsLimit
 	return tuning, divider.pool
 }
 

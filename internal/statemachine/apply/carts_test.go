@@ -250,3 +250,12 @@ func TestFinishedCartsGiveAllTheirSpaceBackAlikeOnEveryReplica(t *testing.T) {
 		t.Error("a replica that has compacted nothing differs")
 	}
 }
+
+func TestAShelfKeepsNoCopyOfAPlainValue(t *testing.T) {
+	n := oneStore(t)
+	n.run("note", command.Command{Op: command.Set, Value: "a megabyte"})
+	shelf, err := n.owner("note").shelf("note", "cart", true, false)
+	if must(t, err); !shelf.Row.Exists() || shelf.Row.Value != "" {
+		t.Errorf("the shelf has the row %+v", shelf.Row)
+	}
+}

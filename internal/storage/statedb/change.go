@@ -128,9 +128,6 @@ func (r *Range) Record(c *Change) {
 	history.extend(b, valueAt)
 	r.lastChange = c.Time
 	bytes := len(b) - valueAt
-	if bytes >= largeChangeBytes {
-		r.store.largeChangeBytes.Add(int64(bytes))
-	}
 	if invariants.Enabled && bytes > MaxChangeBytes && c.Format >= formats.V12 {
 		panic(fmt.Sprintf("the change of %q at %d has %d bytes", c.Key, c.Time, bytes))
 	}
@@ -229,9 +226,6 @@ func (r *Range) touchedID(kindAt int) string {
 	}
 	return ""
 }
-
-// LargeChangeBytes is the size of all the large changes that have been recorded since the store was opened.
-func (s *Store) LargeChangeBytes() int64 { return s.largeChangeBytes.Load() }
 
 func (c *Change) assertOwns(t Tree, name []byte) {
 	if t == Rows && string(name) != c.Key || t != Rows && keyOfName(name) != c.Key {

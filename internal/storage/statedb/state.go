@@ -94,8 +94,6 @@ type Store struct {
 	warmUp   warmUp
 	planner
 
-	largeChangeBytes atomic.Int64 // see LargeChangeBytes
-
 	newIDBytes atomic.Int64 // see Range.NoteNewID
 
 	keptMemtableBytes atomic.Int64 // see SetKeptMemtableBytes; zero until that is called
