@@ -82,18 +82,20 @@ func TestTheLogKeepsNoMoreEntriesForAnAbsentNodeThanItHasMemoryFor(t *testing.T)
 	w.Require("the node catches up", time.Minute, func() bool { return w.Lagging() == nil })
 }
 
-// The follower has room for a snapshot only without the history of the writes that it has declined.
+// The follower has room for a snapshot only without the history, for as long as the writes go on.
 func TestAFollowerThatRefusesASnapshotLeavesTheRangeTenSecondsOfHistory(t *testing.T) {
 	t.Parallel()
 	w := newSmallDisk(t, false)
 	w.fill(40)
-	for range 200 {
+	for range 120 {
+		w.write(command.Set, 40, 44)
 		w.run(250 * time.Millisecond)
 		leader, _ := w.Leader(w.RangeOf("0").ID)
 		if window := leader.Member().Host.History().ShortestWindow(); window < 10*time.Second {
 			t.Fatalf("at %v the range keeps %v", w.Now(), window)
 		}
 	}
+	w.run(time.Minute)
 	if w.requireWhole(); w.small.Events[observe.SnapshotInstalled] == 0 {
 		t.Error("the follower has needed no snapshot")
 	}

@@ -56,7 +56,7 @@ func TestTheDelaysOfManyMergesDoNotAddUp(t *testing.T) {
 		"from the right": func(_ *rand.Rand, ranges int) int { return ranges - 2 },
 		"anywhere":       func(random *rand.Rand, ranges int) int { return random.IntN(ranges - 1) },
 	} {
-		// Each range has one hold. Its distance from the clock tells how late it has become.
+		// Each range has one hold, which is due at the start. Its distance from the clock tells how late it has become.
 		type merged struct {
 			Side
 			deadlines []time.Duration
@@ -66,8 +66,13 @@ func TestTheDelaysOfManyMergesDoNotAddUp(t *testing.T) {
 			clock := time.Duration(random.Int64N(int64(time.Minute)))
 			ranges[i] = merged{Side{Clock: clock, HasHolds: true, CanLeap: true}, []time.Duration{clock}}
 		}
+		var now time.Duration
 		for len(ranges) > 1 {
-			i := pick(random, len(ranges))
+			i, elapsed := pick(random, len(ranges)), time.Duration(random.Int64N(int64(Grain)))
+			for j := range ranges {
+				ranges[j].Clock += elapsed
+			}
+			now += elapsed
 			clock, leftLeap, rightLeap, delay := AlignFairly(ranges[i].Side, ranges[i+1].Side)
 			both := merged{Side: Side{Clock: clock, Delay: delay, HasHolds: true, CanLeap: true}}
 			for side, leap := range []time.Duration{leftLeap, rightLeap} {
@@ -81,7 +86,7 @@ func TestTheDelaysOfManyMergesDoNotAddUp(t *testing.T) {
 			ranges = slices.Replace(ranges, i, i+2, both)
 		}
 		all := ranges[0]
-		least, most := slices.Min(all.deadlines)-all.Clock, slices.Max(all.deadlines)-all.Clock
+		least, most := slices.Min(all.deadlines)+now-all.Clock, slices.Max(all.deadlines)+now-all.Clock
 		if least < 0 || most != all.Delay || most > 5*Grain {
 			t.Errorf("%s: holds are from %v to %v late, and the Delay is %v", name, least, most, all.Delay)
 		}
