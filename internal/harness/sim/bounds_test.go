@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -86,9 +87,20 @@ func TestTheLogKeepsNoMoreEntriesForAnAbsentNodeThanItHasMemoryFor(t *testing.T)
 func TestAFollowerThatRefusesASnapshotLeavesTheRangeTenSecondsOfHistory(t *testing.T) {
 	t.Parallel()
 	w := newSmallDisk(t, false)
+	noise := rand.NewChaCha8([32]byte{}) // so that the history cannot be packed
+	overwrite := func(times int) {
+		for range times {
+			value := make([]byte, w.rowBytes)
+			_, _ = noise.Read(value)
+			set := command.Request{Key: "0/99", Commands: []command.Command{{Op: command.Set, Value: string(value)}}}
+			w.insist(set, time.Second, w.Now(), &w.slowestAnswer)
+			w.Run(10 * time.Millisecond)
+		}
+	}
+	overwrite(100)
 	w.fill(40)
 	for range 120 {
-		w.write(command.Set, 40, 44)
+		overwrite(4)
 		w.run(250 * time.Millisecond)
 		leader, _ := w.Leader(w.RangeOf("0").ID)
 		if window := leader.Member().Host.History().ShortestWindow(); window < 10*time.Second {
