@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
@@ -39,6 +40,8 @@ func (r *receiver) answerOffer(from keyspace.NodeID, o message) message {
 	}
 	if answer.yes && !r.prepare(o.rangeID, lead) {
 		answer.kind = preparing
+	} else if answer.yes {
+		r.cfg.Host.ExpectCalls(o.weight[placement.Rate])
 	}
 	return answer
 }
@@ -62,13 +65,16 @@ func (r *receiver) isPressed(id keyspace.NodeID) bool {
 }
 
 // isForBalance reports whether a leadership is offered only for the sake of balance, and so must be paid for.
-// One that relieves a pressed node is not, or a node that had spent its budget would stay idle beside an overload.
 func (r *receiver) isForBalance(from keyspace.NodeID, o message) bool {
-	if isScattered := o.yes; isScattered || r.isStopping(from) || r.isPressed(from) {
+	if isScattered := o.yes; isScattered || r.isStopping(from) {
 		return false
 	}
 	status, isHeld := r.cfg.Host.Replica(o.rangeID)
 	fleet := r.cfg.Directory.Fleet()
+	// A node that is draining and cannot be spared must be rid of all its leaderships.
+	if sender, _ := fleet.Node(from); sender.State == directory.Draining {
+		return false
+	}
 	return !isHeld || fleet.HomeRank(status.Range, r.cfg.Node) >= fleet.HomeRank(status.Range, from)
 }
 
