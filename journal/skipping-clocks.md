@@ -21,10 +21,35 @@ sets a deadline behind that cursor allows for the stretch itself. A single hold 
 
 **The steps ride on ordinary entries,** at 400,000 pairs a second of the range's clock, with a moved one counting as eight. Entries of their own would need a leader to drive them, would take
 a minute at a round trip of 70 ms, and would stop at a failover or a split. An idle range asks for entries as it does for its expiries. If the steps have not ended when the time comes,
-as after an outage, that entry does the rest.
+as after an outage, that entry does the rest, in format 11.
 
 The skip does not belong to the merge. Once it is over the clocks are within 50 ms, and an ordinary attempt needs no leap. A range with at most 1,000 holds still leaps in the merge's entry,
 which is quicker. A store's 400,000 carts should take about 25 s, of which the steps have half.
+
+## No entry takes more than a step
+
+Format 11 trusted an estimate, counted items and not bytes, and left the rest to one entry. [Each of those stopped a range](bugs/skip-stops-range.md). Only the options in bold were built.
+
+| When the steps are late | What happens |
+|---|---|
+| One entry does the rest | The range stops for seconds, and overruns its memory. |
+| The clock stands still until they end | Every hold is late, and each new deadline must allow for the debt. |
+| The stretch is put off | Deadlines that were moved would have to be moved back, which is as much work again. |
+| **The clock runs on, and skips when they end** | Nothing new is stored. Only a deadline that was moved and falls due meanwhile is late. The steps go three times as fast. |
+
+| To know the work beforehand | What happens |
+|---|---|
+| Correct the count of holds after a split | It says nothing of bytes, nor of ended holds. |
+| The leader surveys the range | It needs a worker and a state of its own, and begins again at a failover. |
+| **The steps first go through the names, and only count** | The stretch is placed beyond every deadline meanwhile, so no other code knows of that stage. It adds an eighth to the work of small holds. |
+
+| To pass holds that have ended | What happens |
+|---|---|
+| Count the pairs that `ScanSince` looks up | Replicas compact apart, and would end a step at different names. A leader may count so, and does, to choose between a leap and a skip. |
+| Read all the ids in order | Every replica sees the same ones, but a store has a day's sales there. |
+| **Read the rows, and the ids of each key that has single holds** | The same on every replica. A key with a live hold costs all its ids, and a range of a million rows waits about 8 s longer, by the steps' rate. |
+
+A step moves at most 1.3 MB. We first wrote a short cut for a range whose calendar has no holds, and took it out: a wrong calendar would then end a hold early.
 
 ## What it costs
 

@@ -22,6 +22,20 @@ machine, so a merge that needed one was refused beyond 10,000. From format 11 su
 So a clock can now go back, by less than a tenth of a second. That had two consequences which we saw only later. It could go back past what was forgotten, if it had stood still
 for a whole window; both sides then leap one tenth more. And a restore, which takes the highest clock of its changes, could be ahead; it now begins at the start of the tenth.
 
+### Whose holds are delayed
+
+One side must lose the part of a tenth in which the clocks differ, and [those losses added up](bugs/merges-add-up-to-late-holds.md). Only the last of these was built.
+
+| Option | What happens |
+|---|---|
+| Leap by the exact difference | Every merge rewrites one side's holds and their index, however close the clocks. |
+| Make the loss up later | Holds that were granted in between would end early. |
+| Spare the side that has holds | It does nothing if both have. |
+| The leader times the merge so that the right side loses | The neighbour stays frozen for up to a tenth longer, and a late proposal misses. |
+| **Each range records its holds' greatest loss, and the side with less takes the next** | A loss grows only when both sides have about as much. In a model of 1,000 merges in a row, the worst hold was 15.8 s late before, and under 0.5 s after. |
+
+The side that takes the loss leaps one tenth further, so the leader says in the entry which sides can leap quickly. Our first model showed no bug at all, since no time passed between its merges.
+
 ## Ids and events
 
 The first design said to take the higher of everything. That is right for the horizon, logical time and the floor, which only refuse. For `Forgotten` it loses the

@@ -737,3 +737,9 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [The ending of a long order stopped every backup, and the rebuilding of a node](long-order-stops-backups.md)
 - [A restore brought back ids that an idle range had forgotten](restore-revives-forgotten-id.md)
 - [A restore erased confirmed writes that came just before a crash](restore-erases-confirmed-writes.md)
+- [One full disk erased a range's history](full-follower-erases-history.md)
+- [The entries that were kept for an absent node filled the others' memory](absent-node-fills-memory.md)
+- [Emptied memtables kept a megabyte each, and a cart kept copies of plain values](large-values-linger-in-memory.md)
+- [A returning node applied hundreds of entries without a save](returning-node-applies-all-at-once.md)
+- [Moving the deadlines for a merge stopped a range, and overran its memory](skip-stops-range.md)
+- [The delays of many merges added up](merges-add-up-to-late-holds.md)

@@ -5,7 +5,7 @@
 **Cause.** The node took its backlog for a flood, and said that it had no room, just as a full disk does. The trim did not relieve it, since it still recorded each change.
 
 **Fix.** A node says whether it lacks disk or memory. A flood counts only if most of a range's members report trouble, and stalled compactions only if the range
-has no quorum without them. Two nodes of three that catch up that fast within 30 s still pass for a flood. We did not measure the flood by the changes' own times,
-since followers lag in a real flood too, and would then overlook it.
+has no quorum without them. Two nodes of three that caught up that fast within 30 s still passed for a flood,
+until [the rule for floods was deleted](history-gives-way.md).
 
 **Test.** TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory.

@@ -4,19 +4,19 @@
 
 **Cause.** [The history gives way](../history-gives-way.md) so that it never refuses a write or overruns a node's memory.
 
-**Narrowed.** A flood of large values cut the history at a fixed rate, whatever memory the node had left. It now does so only if the process has also used nine tenths of `--memory`.
-These are the nodes' peaks under 15 s of values of 1 MiB, on four crowded cores. With no rule at all the history was never cut.
+**Mended for floods.** A flood of large values first cut the history at a fixed rate, and then only if the process had also used nine tenths of `--memory`. That rule is gone.
+These are the nodes' peaks under 15 s of values of 1 MiB. With no rule the history was never cut.
 
-| `--memory` | With the fixed rate | With no rule |
-|--:|--:|--:|
-| 128 MiB | 117 to 125 | 116 to 119 |
-| 256 MiB | 190 to 212 | 191 to 204 |
-| 512 MiB | 350 to 355 | 353 to 361 |
+| `--memory` | With the fixed rate, on four crowded cores | With no rule, likewise | With no rule and [bounded memtables](large-values-linger-in-memory.md), on three cores |
+|--:|--:|--:|--:|
+| 128 MiB | 117 to 125 | 116 to 119 | 118 to 121 |
+| 256 MiB | 190 to 212 | 191 to 204 | 198 to 201 |
+| 512 MiB | 350 to 355 | 353 to 361 | |
 
-We kept the rule for a node that is short, since an idle machine once gave 288 MiB for 256 without it.
-On 32 idle cores, three alternating runs of each gave peaks of 185 to 193 MiB of 256 before the change, and 186 to 191 after it.
+We had kept the narrower rule since an idle machine once gave 288 MiB for 256 without it. But on 32 idle cores the peaks were 186 to 191 MiB, far below those at which it acted.
+Sharing each value between its row and its change has not been tried.
 
-**Not fixed.** On a full disk, keeping the history means refusing sales. Near the limit of memory it could be kept by slowing large writes, but Redis libraries resend what is slow.
-Sharing each value between its row and its change has not been tried. A follower whose history kept breaking warned only once, and now warns again after each `--timeout`. That warning has no test.
+**Not fixed.** On a majority of full disks, or of nodes whose compactions are far behind, keeping the history means refusing sales.
+A follower whose history kept breaking warned only once, and now warns again after each `--timeout`. That warning has no test.
 
-**Test.** TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp passes with memory to spare, and is expected to fail without.
+**Test.** TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp. TestTheHistoryGivesWayBeforeADiskFills shows what remains.

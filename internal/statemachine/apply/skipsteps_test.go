@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/calendar"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -89,5 +91,35 @@ func TestHoldsThatHaveEndedCountAgainstALeapAndAStep(t *testing.T) {
 	w.commit(m, entry.AppendWrites(nil, w.realHeader(m), nil), nil)
 	if s := m.meta.Skipping; s.Tree != statedb.IDs || s.From == "" {
 		t.Errorf("one step has passed all the holds that have ended: %+v", s)
+	}
+}
+
+func TestKnownIssueAHoldThatFallsDueWhileASkipIsLateWaitsForIt(t *testing.T) {
+	w := newSkipModel(t, 1)
+	w.switchedTo(formats.V12)
+	m := w.owner("k0")
+	w.write("k0", holdFor("first", 1, 5*time.Second))
+	for i := range 12_000 {
+		w.write("k1", holdFor(fmt.Sprint(i), 1, time.Hour))
+	}
+	tellTime := func(elapsed time.Duration) {
+		w.now += elapsed
+		w.commit(m, entry.AppendWrites(nil, w.realHeader(m), nil), nil)
+	}
+	w.admin(m, m.SkipCommand(time.Hour))
+	for s := &m.meta.Skipping; s.IsCounting() || s.From == ""; {
+		tellTime(skipPeriod)
+	}
+	tellTime(time.Minute)
+	var shown error
+	if w.send(w.request("k0", counts)).Results[0].Held != 0 {
+		shown = errors.New("a hold is live after an outage that has outlasted it")
+	}
+	knownissue.Expect(t, "skip-stops-range", shown)
+	for m.meta.Skipping.IsPending() {
+		tellTime(skipPeriod)
+	}
+	if held := w.send(w.request("k0", counts)).Results[0].Held; held != 0 {
+		t.Errorf("%d units are still held after the skip", held)
 	}
 }

@@ -1,10 +1,13 @@
 package calendar
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 // Every pair of clocks within five Grains, by the millisecond, against every expiry.
@@ -48,6 +51,20 @@ func TestAUnionOmitsNoTime(t *testing.T) {
 	if len(both) != 0 {
 		t.Errorf("without its holds it has %v", both)
 	}
+}
+
+func TestKnownIssueTheDelaysOfMergesOfBusyRangesAddUp(t *testing.T) {
+	grown := Side{Clock: time.Minute, HasHolds: true}
+	for range 100 {
+		neighbour := Side{Clock: Round(grown.Clock) + 30*time.Millisecond, HasHolds: true}
+		grown.Clock = neighbour.Clock + 30*time.Millisecond
+		grown.Clock, _, _, grown.Delay = AlignFairly(grown, neighbour)
+	}
+	var shown error
+	if grown.Delay > 2*time.Second {
+		shown = fmt.Errorf("a hold is %v late", grown.Delay)
+	}
+	knownissue.Expect(t, "merges-add-up-to-late-holds", shown)
 }
 
 func TestTheDelaysOfManyMergesDoNotAddUp(t *testing.T) {
