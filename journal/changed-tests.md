@@ -741,3 +741,11 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | The story of a guarded stock-take on a key with a shortfall, in `rules.TestStories` | The guard that passes is `on_hand` less the shortfall, and plain `on_hand` is a `MISMATCH`. | [The old guard missed a sale](bugs/stock-take-erases-till-sale.md). |
 | `TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp`, and `TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory` | The first no longer expects a failure near the limit of memory. The second has lost its rows for a flood, and gained three for stalled or full members. | [No rule cuts the history for a flood](bugs/history-gives-way.md). |
 | `TestEveryDeadlineKeepsItsRealTimeWhileTheClockSkips` | It also runs in format 12. There, after an outage, a hold may be late until the skip has been made. | Format 11 is judged as before. [No entry does all the steps that are left](bugs/skip-stops-range.md). |
+
+## Restores and parted recoveries, since 377cd68f
+
+| Test | What changed | Why |
+|---|---|---|
+| Scenario `recover-names-frozen-holders` | It is now `recover-takes-back-frozen-holders`, and expects both sides' counts where it expected a refusal. | [The bug is mended](bugs/recover-ignores-frozen-half.md). |
+| `TestAFolderIsRefusedIfARecoveryHadYetToTakeOverItsLog` | A test that the split is carried out replaces it. | [Such a folder opens](bugs/old-folder-in-mid-recover.md). |
+| `TestKnownIssueARestoreIntoASkipLeavesHoldsLate` | `TestARestoreIntoASkipLeavesEachHoldItsTime` replaces it, and runs the restored range through the skip. | [The deadlines stay moved](bugs/restore-into-skip-lengthens-holds.md), and the clock gains later. |

@@ -23,9 +23,11 @@ import (
 )
 
 const (
-	// An image is in memory as a whole while it is restored. So restorers of them are at once, with at most
-	// restoringBytes in all, but for one that is larger by itself.
+	// An image is in memory as a whole while it is restored, with its changes. So restorers of them are at once, with at
+	// most restoringBytes in all, but for one that is larger by itself.
 	restorers, restoringBytes = 16, 1 << 30
+	// looseBytes is how much of one image's changes are added to its ranges before those are packed.
+	looseBytes = 4 << 20
 	// fetchers is how many parts of one image are read from the archive at once.
 	fetchers = 8
 )
@@ -134,7 +136,7 @@ func (m *Moment) readHistory(ctx context.Context, to time.Time, chain []entry) e
 			return err
 		}
 		first := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key }) - 1
-		if notice.Forgotten != 0 { // whether or not its own key has stopped, since later keys may rest on it
+		if notice.IsOfSpan() { // whether or not its own key has stopped, since later keys may rest on it
 			for i := first; i < len(m.pieces) && m.pieces[i].Overlaps(notice.Span(item.Key)) && err == nil; i++ {
 				err = m.changes.add(i, item)
 			}
@@ -218,7 +220,7 @@ func (m *Moment) Backup(ctx context.Context, progress func(restored, ranges int)
 		memory := semaphore.NewWeighted(restoringBytes)
 		for number, p := range m.pieces {
 			group.Go(func() error {
-				bytes := min(statedb.BytesOfOutline(p.outline), restoringBytes)
+				bytes := min(statedb.BytesOfOutline(p.outline)+m.changes.bins[number].bytes(), restoringBytes)
 				if err := memory.Acquire(going, bytes); err != nil {
 					return err
 				}
@@ -258,13 +260,20 @@ func (m *Moment) restorePiece(ctx context.Context, number int, install func(int,
 	for i := first; i < len(m.spans) && p.Covers(m.spans[i]); i++ {
 		ranges = append(ranges, rollforward.Begin(base, m.spans[i], m.logical))
 	}
+	unpackedBytes, wholeUpTo := 0, m.wholeUpTo()
 	err = m.changes.read(number, func(item command.Item) error {
+		if unpackedBytes += len(item.Key) + len(item.Value); unpackedBytes > looseBytes {
+			unpackedBytes = 0
+			for _, r := range ranges {
+				r.Pack()
+			}
+		}
 		change, err := statedb.DecodeChange(item)
 		concerned, add := ranges, (*rollforward.Range).Add
-		if notice, _ := change.Notice(); notice.Forgotten == 0 { // readHistory has checked the notices
+		if notice, _ := change.Notice(); !notice.IsOfSpan() { // readHistory has checked the notices
 			next := sort.Search(len(ranges), func(i int) bool { return m.spans[first+i].Start > item.Key })
 			concerned = ranges[next-1 : next]
-		} else if !m.keeps(change.Key, change.Time) {
+		} else if !m.keeps(change.Key, change.Time) || notice.TellsOfSkip && change.Time > wholeUpTo {
 			add = (*rollforward.Range).AddLateNotice
 		}
 		for _, r := range concerned {
@@ -277,6 +286,7 @@ func (m *Moment) restorePiece(ctx context.Context, number int, install func(int,
 		if image, err = ranges[i].Finish(); err == nil {
 			err = install(first+i, image)
 		}
+		ranges[i] = nil // its changes need no memory any more
 	}
 	return err
 }

@@ -110,7 +110,8 @@ func (m *Machine) skipDue() time.Duration {
 func (m *Machine) goOnSkipping() error {
 	s := &m.meta.Skipping
 	hasCome := m.meta.Clock > s.At
-	if err := m.moveDeadlines(s, math.MaxInt64, m.payForStep(hasCome)); err != nil {
+	pairs := m.payForStep(hasCome)
+	if err := m.moveDeadlines(s, math.MaxInt64, pairs); err != nil {
 		return err
 	}
 	if s.IsCounting() && s.HasPassedAll() {
@@ -118,8 +119,12 @@ func (m *Machine) goOnSkipping() error {
 		*s = statedb.Skipping{Skip: skip, Tree: statedb.IDs, PaidTo: m.meta.Clock}
 	}
 	if !hasCome || !s.HasPassedAll() {
+		if pairs > 0 {
+			m.recordSkipping(*s)
+		}
 		return nil
 	}
+	m.recordSkipping(statedb.Skipping{})
 	m.trees.Publish() // a reader must not judge a row that has yet to be moved by the new clock
 	m.advanceClock(s.By)
 	m.endSkip()
@@ -146,7 +151,11 @@ func (m *Machine) payForStep(isLate bool) (pairs int) {
 // that come before the stretch must then be moved as well.
 func (m *Machine) skipAtOnce() error {
 	s := &m.meta.Skipping
-	if !s.IsPending() || s.IsCounting() { // nothing has been moved
+	if !s.IsPending() {
+		return nil
+	}
+	m.recordSkipping(statedb.Skipping{})
+	if s.IsCounting() { // nothing has been moved
 		*s = statedb.Skipping{}
 		return nil
 	}
@@ -158,6 +167,16 @@ func (m *Machine) skipAtOnce() error {
 	m.meta.Expiries.Pass(m.meta.Clock)
 	m.endSkip()
 	return nil
+}
+
+// recordSkipping tells the history how far a Skip has come, so that a restored range can finish it.
+//
+// Invariant: a notice follows the moves that it tells of, and the zero Skipping precedes the clock's gain. So wherever
+// the history is cut, no restored range gains on a deadline that has not been moved, nor gains twice.
+func (m *Machine) recordSkipping(s statedb.Skipping) {
+	if span := m.meta.Range.Span; m.meta.Format >= formats.V12 {
+		m.recordNotice(statedb.FirstKey(span), statedb.Notice{End: span.End, TellsOfSkip: true, Skipping: s})
+	}
 }
 
 // endSkip tells the history of the new clock, which a restore would otherwise learn only from the next write.
