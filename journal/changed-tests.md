@@ -740,6 +740,7 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Scenario `formats-are-skipped`, and the test of which Go clients a stream serves | Each moves up by one release. The scenario still begins in format 9, and so skips two formats. | A build speaks only with the one before it. |
 | The story of a guarded stock-take on a key with a shortfall, in `rules.TestStories` | The guard that passes is `on_hand` less the shortfall, and plain `on_hand` is a `MISMATCH`. | [The old guard missed a sale](bugs/stock-take-erases-till-sale.md). |
 | `TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp`, and `TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory` | The first no longer expects a failure near the limit of memory. The second has lost its rows for a flood, and gained three for stalled or full members. | [No rule cuts the history for a flood](bugs/history-gives-way.md). |
+| `TestARestoreIntoASkipLeavesEachHoldItsTime` | It goes on until the skip has been made, and also restores amid steps that are late. | As strict. A skip now counts its work first. |
 | `TestEveryDeadlineKeepsItsRealTimeWhileTheClockSkips` | It also runs in format 12. There, after an outage, a hold may be late until the skip has been made. | Format 11 is judged as before. [No entry does all the steps that are left](bugs/skip-stops-range.md). |
 
 ## Restores and parted recoveries, since 377cd68f

@@ -104,10 +104,14 @@ func restoreAfterSplit(t *testing.T, format formats.Version, mergesLater bool) (
 
 // The range has so many holds that their deadlines are moved in several steps. It splits meanwhile.
 func TestARestoreIntoASkipLeavesEachHoldItsTime(t *testing.T) {
-	for _, isBaseAmidSkip := range []bool{false, true} {
-		s := newSource(t, 0)
+	for _, c := range []struct {
+		isBaseAmidSkip bool
+		holds          int
+		outage         time.Duration // once the steps have counted their work, so that they are late
+	}{{false, 1800, 0}, {true, 1800, 0}, {false, 14_000, 3 * time.Second}} {
+		s, isBaseAmidSkip := newSource(t, 0), c.isBaseAmidSkip
 		s.pass()
-		for i := range 1800 {
+		for i := range c.holds {
 			s.trade(shopKeys[i%len(shopKeys)], fmt.Sprint("hold", i))
 		}
 		tick := func(ranges *ranges, elapsed time.Duration) {
@@ -133,17 +137,32 @@ func TestARestoreIntoASkipLeavesEachHoldItsTime(t *testing.T) {
 		}
 		s.admin(s.owner("e"), logentry.AdminCommand{Kind: logentry.Split, Key: "e", Child: keyspace.FirstRange + 1})
 		was := map[time.Duration]map[string]keyState{}
-		for i := range 100 {
-			step()
-			if s.trade(shopKeys[i%len(shopKeys)], fmt.Sprint("later", i)); i < 4 || i%20 == 0 {
-				was[s.now] = s.states()
+		sawLateSteps, outage := false, c.outage
+		for i := 0; i < 4 || s.owner("a").Meta().Skipping.IsPending() || i%40 != 1; i++ {
+			if step(); outage > 0 && !s.owner("a").Meta().Skipping.IsCounting() {
+				s.now += outage
+				tick(s.ranges, outage)
+				outage = 0
 			}
+			meta := s.owner("a").Meta()
+			isLate := meta.Skipping.IsPending() && meta.Clock > meta.Skipping.At
+			if s.trade(shopKeys[i%len(shopKeys)], fmt.Sprint("later", i)); i < 4 || i%40 == 0 || isLate {
+				was[s.now], sawLateSteps = s.states(), sawLateSteps || isLate
+			}
+		}
+		if sawLateSteps != (c.outage > 0) {
+			t.Fatalf("with an outage of %v, the steps were late: %v", c.outage, sawLateSteps)
 		}
 		s.seal()
 		for at, want := range was {
 			restored := s.restore(time.UnixMilli(at.Milliseconds()))
-			const run = 2 * time.Second // which outlasts the skip
-			tick(restored, run)
+			const run = 4 * time.Second
+			for range 40 {
+				tick(restored, run/40)
+			}
+			if restored.owner("a").Meta().Skipping.IsPending() {
+				t.Fatalf("restored to %v, the range does not finish its skip", at)
+			}
 			for key, got := range restored.states() {
 				for hold, left := range want[key].millisLeft {
 					if late := got.millisLeft[hold] + run.Milliseconds() - left; late < 0 || late > 2000 {
