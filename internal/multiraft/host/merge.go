@@ -312,7 +312,7 @@ func (t *mergeAttempt) clocksAt(now time.Duration) (left, right time.Duration) {
 }
 
 // inspectFrozen finds out which of the ranges could leap, and goes on to commit. The first inspection does not settle
-// that: holds or a Skip may have come since, and it passes over close clocks, which need a leap if the proposal is late.
+// that: holds or a Skip may have come since, and it passes over close clocks, which a late proposal makes leap.
 func (m *merger) inspectFrozen(t *mergeAttempt) {
 	next := m.then(t, func(t *mergeAttempt) { m.after(m.untilClocksShareGrain(t), func() { m.commit(t) }) })
 	t.left.inspectLeap(&t.leftCanLeap, func(err error) {

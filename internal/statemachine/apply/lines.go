@@ -85,7 +85,8 @@ func (m *Machine) shelf(key, cart string, withLine, withSales bool) (s carts.She
 	if s.Row, err = m.rowToWrite(key); err == nil && withLine {
 		s.Line, err = m.line(key, cart)
 	}
-	s.Row.Value = ""                                                        // no line changes a plain row, and a request keeps hundreds of shelves
+	// No line changes a plain row, and a request keeps hundreds of shelves.
+	s.Row.Value = ""
 	if held := s.Line.Held; held > s.Row.Pinned || -held > s.Row.Incoming { // both may be a snapshot's
 		return carts.Shelf{}, fmt.Errorf("r%d: cart %q has a line of %d on %q = %+v", m.meta.Range.ID, cart, held, key, s.Row)
 	}

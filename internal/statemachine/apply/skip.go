@@ -25,9 +25,9 @@ import (
 // that sets a deadline allows for the stretch too, if the steps have passed its name. So every deadline keeps its real
 // time throughout: see statedb.Skipping.
 //
-// From format 12 no entry takes more than a step, whose bytes are bounded too. The steps first count their work, and the
-// stretch is announced only then (skipsteps.go). If they are late all the same, as after an outage, the clock runs on
-// into the stretch, and skips when they are done. A deadline that has been moved and falls due meanwhile is late.
+// From format 12 no entry takes more than a step, whose bytes are bounded too. The steps first count their work, and
+// the stretch is announced only then (skipsteps.go). If they are late all the same, as after an outage, the clock runs
+// on into the stretch, and skips when they are done. A deadline that has been moved and falls due meanwhile is late.
 //
 // The steps follow from the entries' headers alone. They need no leader's memory, and go on in both halves of a split.
 

@@ -12,11 +12,11 @@ import (
 // This file finds the deadlines that one step of a skip moves, from format 12 on.
 //
 // Invariant: a step is charged for the pairs that it reads and for their bytes, and ends with the pair that uses up its
-// allowance. Every replica must end it at the same name, so the only pairs that are free are those which a compaction may
-// have dropped, and a scan passes over those in order.
+// allowance. Every replica must end it at the same name, so the only pairs that are free are those which a compaction
+// may have dropped, and a scan passes over those in order.
 //
 // That is why it does not use ScanSince, which looks up every hold that has ended before its time, and cannot say how
-// many of those another replica has. The rows say which keys have single holds, and it reads the ids of only those keys.
+// many of those another replica has. The rows say which keys have single holds, and it reads only those keys' ids.
 
 const (
 	// So many bytes count as one pair if they are only read, or if they are moved. A step so moves at most 1.3 MB.

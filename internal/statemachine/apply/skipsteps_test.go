@@ -80,7 +80,8 @@ func TestHoldsThatHaveEndedCountAgainstALeapAndAStep(t *testing.T) {
 		w.write("k0", holdFor(fmt.Sprint(i), 1, time.Hour))
 	}
 	must(t, m.Save())
-	if isQuick, err := m.trees.ScansQuicklySince(statedb.IDs.Bounds(m.meta.Range.Span), m.meta.Clock, 2*holds, holds/2); isQuick {
+	bounds := statedb.IDs.Bounds(m.meta.Range.Span)
+	if isQuick, err := m.trees.ScansQuicklySince(bounds, m.meta.Clock, 2*holds, holds/2); isQuick {
 		t.Errorf("so many recent pairs are quick to scan: %v", err)
 	}
 	for i := 1; i < holds; i++ {
