@@ -749,3 +749,5 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A returning node applied hundreds of entries without a save](returning-node-applies-all-at-once.md)
 - [Moving the deadlines for a merge stopped a range, and overran its memory](skip-stops-range.md)
 - [The delays of many merges added up](merges-add-up-to-late-holds.md)
+- [A transfer that was answered `STALE` was made afterwards](stale-cart-is-carried-out.md)
+- [Three fixes broke what had worked](fixes-of-clients-regressed.md)

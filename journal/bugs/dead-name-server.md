@@ -15,8 +15,11 @@ A later server's word that there is no such name stands only after another secon
 | Longer timeouts | Every connection would take 5 s, and a dead node would be noticed later. |
 | Ask all servers at once | It would treble the queries of a healthy cluster, and ignore the order that its operator gave. |
 
-**Cost.** A connection by name takes two lookups, since the dialer repeats the one that won. While a server is silent, each takes 150 ms longer.
+**Cost.** While a server is silent, each lookup takes 150 ms longer.
+
+**The first fix looked each name up twice**, since it left the choice among the hosts to Go's dialer. An independent review of it gave every lookup 1 s, and two restarts then stopped the cluster: both lookups had to fit in 1.3 s.
+`Dial` now tries the hosts that it has found, 300 ms apart.
 
 **Not covered.** The S3 client, and the Python and TypeScript packages, use their system's resolver as it is.
 
-**Tests.** `TestASilentNameServerDelaysALookupOnlyBriefly` and `TestAResolverSkipsTheSameServersInEveryQuery`.
+**Tests.** `TestASilentNameServerDelaysALookupOnlyBriefly`, `TestADialGoesOnToTheNextHostOfAName` and `TestAResolverSkipsTheSameServersInEveryQuery`.

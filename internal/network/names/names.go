@@ -6,6 +6,7 @@
 package names
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -22,6 +23,8 @@ const (
 	hedgeDelay = 150 * time.Millisecond
 	// denialDelay is how long the earlier servers have to contradict a later one that does not know a name.
 	denialDelay = time.Second
+	// nextHostDelay is how long a connection may take before a name's next host is tried too, as in net.Dialer.
+	nextHostDelay = 300 * time.Millisecond
 )
 
 // LookupHost is like net.Resolver's.
@@ -30,17 +33,57 @@ func LookupHost(ctx context.Context, name string) ([]string, error) {
 	return found.hosts, found.err
 }
 
-// Dial connects to a HOST:PORT by TCP.
+// Dial connects to a HOST:PORT by TCP, with one lookup.
 func Dial(ctx context.Context, addr string) (net.Conn, error) {
-	var dialer net.Dialer
-	if name, _, err := net.SplitHostPort(addr); err == nil && name != "" && !isAddress(name) {
-		found := lookUp(ctx, name)
-		if found.err != nil {
-			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: found.err}
-		}
-		dialer.Resolver = found.resolver // the dialer asks it again, and knows in which order to try the hosts
+	dial := new(net.Dialer).DialContext
+	name, port, err := net.SplitHostPort(addr)
+	if err != nil || name == "" || isAddress(name) {
+		return dial(ctx, "tcp", addr)
 	}
-	return dialer.DialContext(ctx, "tcp", addr)
+	hosts, err := LookupHost(ctx, name)
+	if err != nil {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	return dialFirst(ctx, hosts, port, dial)
+}
+
+// dialFirst returns the first connection that any of some hosts accepts, or else the first failure.
+// It turns to the next host once an attempt has failed, or has taken nextHostDelay.
+func dialFirst(ctx context.Context, hosts []string, port string, dial dialFunc) (_ net.Conn, failure error) {
+	type attempt struct {
+		conn net.Conn
+		err  error
+	}
+	attempts, returned := make(chan attempt), make(chan struct{})
+	defer close(returned)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for begun, ended := 0, 0; ended < len(hosts); {
+		var next <-chan time.Time
+		if begun < len(hosts) {
+			addr := net.JoinHostPort(hosts[begun], port)
+			begun, next = begun+1, time.After(nextHostDelay)
+			go func() {
+				conn, err := dial(ctx, "tcp", addr)
+				select {
+				case attempts <- attempt{conn, err}:
+				case <-returned:
+					if err == nil {
+						conn.Close()
+					}
+				}
+			}()
+		}
+		select {
+		case a := <-attempts:
+			if a.err == nil {
+				return a.conn, nil
+			}
+			ended, failure = ended+1, cmp.Or(failure, a.err)
+		case <-next:
+		}
+	}
+	return nil, failure
 }
 
 func isAddress(name string) bool {
@@ -50,9 +93,8 @@ func isAddress(name string) bool {
 
 // answer is the end of one lookup.
 type answer struct {
-	resolver *net.Resolver
-	hosts    []string
-	err      error
+	hosts []string
+	err   error
 }
 
 func lookUp(ctx context.Context, name string) answer {
@@ -62,7 +104,7 @@ func lookUp(ctx context.Context, name string) answer {
 			resolver = &net.Resolver{PreferGo: true, Dial: skipping(skipped, new(net.Dialer).DialContext)}
 		}
 		hosts, err := resolver.LookupHost(ctx, name)
-		return answer{resolver, hosts, err}
+		return answer{hosts, err}
 	})
 }
 

@@ -2,6 +2,7 @@ package names
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"testing"
@@ -57,5 +58,38 @@ func TestAResolverSkipsTheSameServersInEveryQuery(t *testing.T) {
 	}
 	if !slices.Equal(dialled, []string{"second", "second"}) {
 		t.Errorf("it dialled %q", dialled)
+	}
+}
+
+func TestADialGoesOnToTheNextHostOfAName(t *testing.T) {
+	refused := errors.New("refused")
+	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
+		switch addr {
+		case "silent:1":
+			<-ctx.Done()
+			return nil, ctx.Err()
+		case "live:1":
+			conn, _ := net.Pipe()
+			return conn, nil
+		}
+		return nil, refused
+	}
+	for _, c := range []struct {
+		hosts []string
+		takes time.Duration
+		err   error
+	}{
+		{[]string{"live", "silent"}, 0, nil},
+		{[]string{"closed", "silent", "live"}, nextHostDelay, nil},
+		{[]string{"closed", "silent"}, time.Minute, refused},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			began := time.Now()
+			if _, err := dialFirst(ctx, c.hosts, "1", dial); err != c.err || time.Since(began) != c.takes {
+				t.Errorf("%v gave %v after %v", c.hosts, err, time.Since(began))
+			}
+		})
 	}
 }

@@ -562,3 +562,20 @@ func TestAnEarlierBuildsRecordOfUntidyKeysIsFound(t *testing.T) {
 		t.Errorf("the file was imported again: %+v", o)
 	}
 }
+
+func TestAKeyThatLooksLikeAnEscapedValueIsReadAsInFormat11(t *testing.T) {
+	for _, c := range []struct {
+		text, key, manner string
+		format            Format
+	}{
+		{`"sku","qty"` + "\n" + `"'3/4","1"`, "'3/4", "--exact-keys", Format{ExactKeys: true}},
+		{`"sku","qty"` + "\n" + `"'3/4","1"`, "3/4", "tidied keys and unguarded codes", Format{}},
+		{"sku,qty\n'3/4,1", "3/4", "tidied keys and unguarded codes", Format{}},
+		{"sku,qty\n'MAR2,1", "'MAR2", "--exact-keys", Format{ExactKeys: true}},
+	} {
+		s := checkedAs(t, c.format, c.text+"\n")
+		if key, how := rowsOf(t, s, s.blocks[0])[0].Key, manner(c.format, s.Notes); key != c.key || how != c.manner {
+			t.Errorf("%q has the key %q, and is read as %q", c.text, key, how)
+		}
+	}
+}

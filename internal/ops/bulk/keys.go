@@ -35,7 +35,7 @@ func isMixedCode(text string) bool {
 // an apostrophe before a code or a formula, or a formula such as ="00123". Any other cell is returned as it is.
 func unguard(cell string) (key string, escaped bool) {
 	if rest, ok := strings.CutPrefix(cell, "'"); ok && rest != "" {
-		if key, ok := unescape(cell); ok && needsEscape(key) {
+		if key, ok := unescape(cell); ok && wouldBeMisread(key) {
 			return key, true
 		}
 		if allDigits(rest) || isMixedCode(rest) || startsFormula(rest) {
@@ -63,10 +63,19 @@ func isSpeltAsExported(cell, key string) bool { return string(appendEncoded([]by
 
 // needsEscape reports whether an export must escape a key. Earlier releases escaped more keys than these, so in a file
 // that begins as an export does, an import takes any quoted cell of that form for an escaped key.
-func needsEscape(key string) bool {
+func needsEscape(key string) bool { return wouldBeMisread(key) || becomesValue(key) }
+
+// wouldBeMisread reports whether an import would doubt or change a key, or a spreadsheet would run it.
+// The names and the manners of stored records depend on it, so it must not grow.
+func wouldBeMisread(key string) bool {
 	likeGuard := startsFormula(key) || key[0] == '\''
-	return likeGuard || strings.TrimSpace(key) != key || doubt(key) != "" || beginsOrEndsWithTotal(key) ||
-		becomesValue(key)
+	return likeGuard || strings.TrimSpace(key) != key || doubt(key) != "" || beginsOrEndsWithTotal(key)
+}
+
+// unescapeValue returns the key in a cell that is just what an export writes for a key that becomesValue.
+func unescapeValue(cell string) (key string, ok bool) {
+	key, ok = unescape(cell)
+	return key, ok && becomesValue(key) && isSpeltAsExported(cell, key)
 }
 
 // appendKey appends a key as an export's cell.

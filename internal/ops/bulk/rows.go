@@ -286,12 +286,17 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 	}
 	trimmed := trimSpace(cell)
 	key, escaped := unguard(trimmed)
+	value, isValue := unescapeValue(cell)
 	var why string
 	switch padded, guarded := len(trimmed) < len(cell), len(key) < len(trimmed); {
 	case escaped && !padded && p.beginsWithQuote():
 		return key, false, nil
+	case isValue && p.quotesAreExact() && p.beginsWithQuote():
+		return value, false, nil
 	case p.ExactKeys:
 		return cell, padded || guarded || strings.HasPrefix(cell, byteOrderMark), nil
+	case isValue && (p.quotesAreExact() || !guarded):
+		key = value
 	case padded && p.quotesAreExact() && p.beginsWithQuote():
 		why = "has space around it, inside its quotes: delete the space"
 	case escaped && isSpeltAsExported(cell, key): // a spreadsheet drops the quotes as it saves an export

@@ -38,13 +38,15 @@ type conn struct {
 	next          *task      // has been parsed, and waits for the pipeline to admit it
 	vouching      chan error // not nil while next waits for a second node's verdict on the connection's token
 	vouchingLogin bool       // and next is a login
-	lingering     bool       // it has quit, and has been sent all its replies
-	pipeline      pipeline
-	reader        reader
-	loader        loader
-	resendAt      time.Time // when the pipeline's calls that are to go again will, if it has any
-	alarm         *time.Timer
-	alarmAt       time.Time
+	// isInputVouched says that a verdict for the token was asked for after all that the parser has had come.
+	isInputVouched bool
+	lingering      bool // it has quit, and has been sent all its replies
+	pipeline       pipeline
+	reader         reader
+	loader         loader
+	resendAt       time.Time // when the pipeline's calls that are to go again will, if it has any
+	alarm          *time.Timer
+	alarmAt        time.Time
 
 	acceptedAt    time.Time
 	drainingSince time.Time   // zero unless the connection is draining

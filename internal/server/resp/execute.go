@@ -63,7 +63,7 @@ func (c *conn) execute(t *task, v *verb, name string, args []string) *task {
 			t.refuse("ERR syntax error; " + v.help(name))
 		} else if err != nil {
 			t.refuse(err.Error())
-		} else if v.vouched && c.login.Credential().Given() {
+		} else if v.vouched && c.login.Credential().Given() && !c.isInputVouched {
 			c.awaitVouch()
 		}
 	default:

@@ -90,6 +90,7 @@ func (c *conn) parse() (*task, error) {
 
 // fill gives the parser more input, and dates it.
 func (c *conn) fill() error {
+	c.isInputVouched = false
 	if c.spool.any() {
 		var n int
 		n, c.arrival = c.spool.read(c.parser.space())

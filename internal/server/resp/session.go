@@ -166,7 +166,7 @@ func (c *conn) vouched() bool {
 		} else if err != nil {
 			c.next.refuse(denial(err))
 		}
-		c.vouching, c.vouchingLogin = nil, false
+		c.vouching, c.vouchingLogin, c.isInputVouched = nil, false, err == nil
 		return true
 	default:
 		return false

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -161,6 +162,20 @@ func TestANodeAnswersNoPingOnItsOwnWordForAToken(t *testing.T) {
 	c.script("PING => -TRYAGAIN", "INFO => -TRYAGAIN")
 	alone.Store(false)
 	c.script("PING => PONG")
+}
+
+func TestOneVerdictServesAllThePingsThatCameBeforeIt(t *testing.T) {
+	const pings = 100
+	var records tokenRecords
+	var verdicts atomic.Int64
+	gate := records.gate()
+	gate.Vouch = func(_ command.Credential, done func(bool)) { verdicts.Add(1); go done(true) }
+	c := serve(t, new(fake), Config{Gate: gate}).dial(t)
+	c.script("AUTH " + records.issue(t, "till", auth.Grant{Role: auth.Write}) + " => OK")
+	c.send(slices.Repeat([]string{"PING"}, pings)...)
+	if c.expect(slices.Repeat([]string{"PONG"}, pings)...); verdicts.Load() > pings/4 {
+		t.Errorf("%d pings have awaited %d verdicts in turn", pings, verdicts.Load())
+	}
 }
 
 func TestATokenThatIsSentAsACommandIsNotQuoted(t *testing.T) {

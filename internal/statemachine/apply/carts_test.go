@@ -259,3 +259,16 @@ func TestAShelfKeepsNoCopyOfAPlainValue(t *testing.T) {
 		t.Errorf("the shelf has the row %+v", shelf.Row)
 	}
 }
+
+func TestACartsCommandIsNotStaleWhileAnEarlierCopyIsBeingCarriedOut(t *testing.T) {
+	n := stocked(t, "k", "l").switchedTo(formats.V12)
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 1, "l", 1), "0")
+	commit := n.request("cart", command.Command{Op: command.CartCommit, N: 1})
+	n.send(commit)
+	n.owner("cart").meta.Horizon = commit.Stamp + 1
+	if reply := n.send(commit); reply.Cause != command.Unsettled {
+		t.Errorf("while its lines have yet to be sold, the commit is %v", reply.Status)
+	}
+	n.drive("cart")
+	n.expect(commit, "stale")
+}

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -80,8 +81,7 @@ func (m *Machine) write(call *command.Call) (err error) {
 	case call.Commands[0].Op.Internal(): // logical time orders these, so they may be of any age
 		err = m.writeInternal(call)
 	case call.Stamp < m.meta.Horizon:
-		call.Status = command.Stale
-		m.event(observe.StaleRefused)
+		err = m.refuseStale(call)
 	case call.Commands[0].Op.Cart():
 		err = m.writeCart(call)
 	default:
@@ -89,6 +89,22 @@ func (m *Machine) write(call *command.Call) (err error) {
 	}
 	m.record(call.Key)
 	return err
+}
+
+// refuseStale refuses a call that is too old to be told from its own copies.
+//
+// Stale says that the write never takes effect afterwards. An earlier copy of a cart's command may have been accepted,
+// and its driver then goes on with it. So from format 12 that answer waits until the record owes nothing.
+func (m *Machine) refuseStale(call *command.Call) error {
+	if call.Commands[0].Op.Cart() && m.meta.Format >= formats.V12 {
+		if r, err := m.loadCart(call.Key); err != nil || !r.Settled() {
+			call.Status, call.Cause = command.Overloaded, command.Unsettled
+			return err
+		}
+	}
+	call.Status = command.Stale
+	m.event(observe.StaleRefused)
+	return nil
 }
 
 func (m *Machine) owns(call *command.Call) bool {

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, assert_type, cast
 
 import larchkv
-from larchkv import commands
+from larchkv import _blocking_io, commands
 
 ADDRESSES = os.environ["SDK_ADDRESSES"]
 
@@ -167,6 +167,24 @@ class PythonTest(unittest.TestCase):
         self.assertLessEqual(len(asked), 2)
         with larchkv.Client(f"node.test:{port}", timeout=60) as larch:
             self.assertEqual(larch.stock_get(self.key).on_hand, 0)
+
+    def test_a_silent_address_of_a_name_is_passed_over(self) -> None:
+        port = int(ADDRESSES.rpartition(":")[2])
+        open_socket, tried = _blocking_io._connect_socket, []
+
+        def connect(address: Any, ip: str, tls: Any, deadline: float) -> Any:
+            tried.append(ip)
+            if ip == "silent":
+                raise TimeoutError
+            return open_socket(address, ip, tls, deadline)
+
+        found = [(0, 0, 0, "", (ip, 0)) for ip in ("127.0.0.1", "silent")]
+        self.enterContext(unittest.mock.patch("socket.getaddrinfo", return_value=found))
+        self.enterContext(unittest.mock.patch("random.sample", lambda ips, _: list(ips)))
+        self.enterContext(unittest.mock.patch.object(_blocking_io, "_connect_socket", connect))
+        with larchkv.Client(f"node.test:{port}", timeout=60) as larch:
+            self.assertEqual(larch.stock_get(self.key).on_hand, 0)
+        self.assertEqual(tried.count("silent"), 1)
 
     def test_a_call_without_a_limit_can_wait_for_a_connection(self) -> None:
         with larchkv.Client(ADDRESSES, timeout=sys.maxsize, max_connections=1) as larch, ThreadPoolExecutor(8) as pool:

@@ -15,9 +15,13 @@ class Names:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
         self._latest: dict[str, Future[list[str]]] = {}
+        self.failed: set[str] = set()  # The IP addresses whose latest connection could not be opened.
 
     async def look_up(self, host: str, timeout: float) -> list[str]:
-        """Returns a host's IP addresses in random order, so that a retry may reach another of its nodes."""
+        """Returns a host's IP addresses in random order, so that a retry may reach another of its nodes.
+
+        Callers take them from the end, so those that have failed come first.
+        """
         try:
             ipaddress.ip_address(host)
         except ValueError:
@@ -25,7 +29,7 @@ class Names:
             if not lookup or lookup.done():
                 lookup = self._latest[host] = _begin_lookup(host)
             ips = await self._runtime.result(lookup, timeout)
-            return random.sample(ips, len(ips))
+            return sorted(random.sample(ips, len(ips)), key=lambda ip: ip not in self.failed)
         return [host]
 
     def known(self, host: str) -> list[str]:

@@ -283,17 +283,21 @@ class Nodes:
             raise describe_failure(address, failure) from failure
 
     async def _open(self, address: Address, deadline: float) -> Link:
-        """Connects to the first of a host's IP addresses that will have it."""
+        """Connects to the first of a host's IP addresses that will have it. Each leaves half the time to the rest."""
         ips = await self._names.look_up(address.host, deadline - time.monotonic())
         while True:
             connection = self._runtime.connection(address, self._tls, self._token)
+            ip = ips.pop()
             try:
-                await connection.open(ips.pop(), deadline)
+                await connection.open(ip, (time.monotonic() + deadline) / 2 if ips else deadline)
+                self._names.failed.discard(ip)
                 return Link(address, connection)
             except BaseException as failure:
                 connection.abort()
                 untrusted = isinstance(failure.__context__, ssl.SSLCertVerificationError)
-                if not ips or untrusted or not isinstance(failure, redis.ConnectionError):
+                self._names.failed.add(ip)
+                unreachable = isinstance(failure, (redis.ConnectionError, redis.TimeoutError, OSError))
+                if not ips or untrusted or not unreachable:
                     raise
 
     async def greet(self, link: Link, patience: float, deadline: float, *sections: bytes) -> Greeting:
