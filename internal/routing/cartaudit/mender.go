@@ -33,7 +33,7 @@ const (
 	// sightingsToBelieve is how many audits in a row must find a line unclear, before it is taken to differ.
 	sightingsToBelieve = 3
 	// A line that only lacks units is left to `larch verify` once it has had so many mends: its key may have no stock.
-	// A busy cart may ignore most mends, so its lines get more.
+	// A busy cart may ignore most mends, so its lines get more. So does a line that lacks a sale, which needs no stock.
 	mendsAtRest, mendsWhileBusy = 3, 200
 )
 
@@ -240,8 +240,9 @@ func (w *walker) review(found Findings) (pending map[cartLine]attempts, due, sho
 			continue
 		}
 		tried := w.pending[line]
+		mayLackStock := !d.Unsold && tried.mendsAtRest >= mendsAtRest
 		switch tried.sightings++; {
-		case !d.LostSale && (tried.mendsAtRest >= mendsAtRest || tried.sightings > mendsWhileBusy):
+		case !d.LostSale && (mayLackStock || tried.sightings > mendsWhileBusy):
 			short = append(short, d)
 		case isAtRest:
 			tried.mendsAtRest++

@@ -35,17 +35,6 @@ type Doubt struct {
 	Own           OwnSales
 }
 
-// latest returns the time after which the last recovery may have lost the record's writes.
-func (d Doubt) latest() command.LogicalTime {
-	latest := d.After
-	for label, upTo := range d.Own.all() {
-		if label != 0 {
-			latest = max(latest, upTo)
-		}
-	}
-	return latest
-}
-
 // earliest returns the time up to which the record has all its writes, through every recovery.
 func (d Doubt) earliest() command.LogicalTime { return min(d.After, cmp.Or(d.FirstAfter, d.After)) }
 
@@ -116,11 +105,7 @@ func (d Doubt) lacks(sale LastSale) bool {
 // them up for a write that the record has lost. This evidence lasts when the key has forgotten the cart's sales.
 // If the line has taken no write since, then it only awaits one, or has been set back itself, and may grow.
 func (s *Shelf) showsLostShrink(w Write) bool {
-	since := w.Doubt.earliest()
-	if w.Doubt.Own != "" { // the record's lines have passed its earlier checks
-		since = w.Doubt.latest()
-	}
-	return w.Checks && grows(s.Line.Held, w.Hold) && s.lastWrite() > since
+	return w.Checks && grows(s.Line.Held, w.Hold) && s.lastWrite() > w.Doubt.earliest()
 }
 
 // lastWrite returns the latest time at which the line may have taken a write.

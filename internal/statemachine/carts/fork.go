@@ -83,18 +83,18 @@ func (r *Record) DistrustTail(d Doubt, sales []command.LogicalTime, at Moment) {
 }
 
 // Disowns reports whether the cart is lost, and decided a sale that may never have been committed.
-// No key is to make such a sale any more.
+// No key is to make such a sale any more. A key that has a lost sale goes by the same time; see Shelf.Take.
 func (r *Record) Disowns(soldAt command.LogicalTime) bool {
-	return r.Lost && soldAt > r.Doubt.latest()
+	return r.Lost && soldAt > r.Doubt.earliest()
 }
 
-// DisownsPartSale is Disowns, for what AppendPartSale wrote.
+// DisownsPartSale reports whether the cart is lost, and what AppendPartSale wrote is of a sale in a tail.
 func (r *Record) DisownsPartSale(in *wire.Reader) bool {
 	if !r.Lost {
 		return false
 	}
 	sales, _ := ListPartSale(nil, "", "", in)
-	return len(sales) > 0 && r.Disowns(command.LogicalTime(sales[0].M))
+	return len(sales) > 0 && r.Doubt.Own.has(LastSale{At: command.LogicalTime(sales[0].M)})
 }
 
 // followsOtherHistory reports whether a check puts a sale of the tail to a key that can neither show nor make it.
@@ -104,5 +104,5 @@ func (s *Shelf) followsOtherHistory(w Write) bool {
 		return false
 	}
 	lacksUnits := grows(s.Line.Held, w.Hold+w.Sell)
-	return s.lastWrite() >= w.SoldAt || lacksUnits && s.lastWrite() > w.Doubt.latest()
+	return s.lastWrite() >= w.SoldAt || lacksUnits && s.lastWrite() > w.Doubt.earliest()
 }

@@ -207,3 +207,22 @@ func TestACartThatLosesNothingOutlivesAnyNumberOfRecoveries(t *testing.T) {
 		t.Errorf("a sale that was lost at last is made again: %v", s.counts())
 	}
 }
+
+func TestASecondRecoveryBeforeTheFirstCheckLeavesNothingThatCannotBeMended(t *testing.T) {
+	eachFork(formats.V12, func(f fork) {
+		first := f.recover(false)
+		second := first.setBack(&first.shop, &first.shop)
+		if second.recovery++; second.record == "" { // an unknown name is in doubt since the range's first gap
+			second.lostAfter = first.lostAfter
+		}
+		if wrong := f.judge(second, keyNames[:]); wrong != "" {
+			t.Fatalf("%s: %s", f.name, wrong)
+		}
+		second.auditAndMend(keyNames[:]...)
+		for _, sale := range second.salesOf("a") {
+			if soldAt := command.LogicalTime(sale.M); !second.load().Disowns(soldAt) && !second.shelves[0].MayHaveSold(soldAt) {
+				t.Fatalf("%s: an audit would find the sale of time %d unmade for ever", f.name, soldAt)
+			}
+		}
+	})
+}
