@@ -45,6 +45,8 @@ type cartOp struct {
 	allocations []basket
 	// outlastsWait says that the cart is known to have been made within the id window of this attempt.
 	outlastsWait bool
+	// mayBeOfFormat11 is Doubt.MayBeOfFormat11. That format forgets a refused commit once another has sold the cart.
+	mayBeOfFormat11 bool
 }
 
 // adjustmentTTL is how long an adjustment must wait for a silent line.
@@ -268,7 +270,10 @@ func (c cart) commit(o *cartOp) []cartOutcome {
 	case c.state == command.CartCommitted && c.beforeCart.has(o.arguments):
 		return append(c.answers(command.NoHold), c.answers(command.Conflict)...)
 	case c.state == command.CartCommitted && (c.beforeVersion.has(o.arguments) || c.mismatched.has(o.arguments)):
-		return append(c.answers(command.Mismatch), c.answers(command.Conflict)...)
+		if o.mayBeOfFormat11 {
+			return append(c.answers(command.Mismatch), c.answers(command.Conflict)...)
+		}
+		return c.answers(command.Mismatch)
 	case c.state == command.CartCommitted:
 		return c.answers(command.Conflict)
 	case c.state != command.CartOpen:

@@ -115,7 +115,7 @@ func describeOps(ops []Op) string {
 }
 
 func (s *cartSearch) add(o Op) error {
-	added := cartOp{Op: o, arguments: uint8(len(s.ops) + 1)}
+	added := cartOp{Op: o, arguments: uint8(len(s.ops) + 1), mayBeOfFormat11: s.doubt.MayBeOfFormat11}
 	asked, shown := wanted(&o.Command), map[string]int64{}
 	for _, l := range shownLines(&o) {
 		shown[l.Key] += l.Quantity

@@ -48,10 +48,7 @@ func (s *Shop) BeginAudit() {
 }
 
 // AllowLostCarts notes that the operator has just confirmed a recovery which admits to a possible loss.
-func (s *Shop) AllowLostCarts() {
-	s.doubt.NoteRecovery(s.w.c.Now())
-	s.doubt.MayBeOfFormat11 = s.w.c.Founder.Newest() < formats.V12
-}
+func (s *Shop) AllowLostCarts() { s.doubt.NoteRecovery(s.w.c.Now()) }
 
 // NoteRecovered notes that larch recover has just succeeded, so that no later change of a cart can be lost.
 func (s *Shop) NoteRecovered() { s.doubt.NoteRecovered(s.w.c.Now()) }
@@ -64,6 +61,7 @@ func (s *Shop) Check() error {
 		history = append(history, *op)
 	}
 	quiet := cmp.Or(s.quiet, s.w.c.Now()+time.Hour) // without an audit, nothing was read after carts had to end
+	s.doubt.MayBeOfFormat11 = s.w.c.Founder.Newest() < formats.V12
 	report := check.Carts(history, check.CartOptions{
 		IDWindow: s.w.c.Config.Host.IDWindow, Quiet: quiet, Doubt: s.doubt,
 	})
