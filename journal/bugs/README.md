@@ -65,12 +65,10 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
 - [After a brief clone, two nodes refuse each other for half a minute](brief-clone-divides-two-nodes.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
-- [A roll that does not wait for cold nodes gives up commands](busy-stop-refuses.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](majority-behind-a-cut.md)
 - [`recover` revived a revoked token](recover-revives-revoked-token.md)
 - [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)
 - [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
-- [Where hosts steal processor time, nodes refuse commands beside idle cores, and leaderships do not rest](stolen-time-brings-refusals.md)
 - [A busy Go client takes a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
 - [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
@@ -101,6 +99,9 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A spreadsheet changed an export's codes, and the saved file was refused](export-does-not-survive-spreadsheet.md)
 - [A backup misread a credential_process, Amazon's endpoints and a remote folder](backup-store-settings-misread.md)
 - [The shipped pod had no temporary folder, and its image no authorities](pod-lacks-what-verbs-need.md)
+- [A roll that did not wait for cold nodes gave up commands](busy-stop-refuses.md)
+- [Where hosts stole processor time, nodes refused commands beside idle cores, and leaderships did not rest](stolen-time-brings-refusals.md)
+- [`roll.sh` succeeded on a machine that is not in the cluster](roll-skips-misspelt-machine.md)
 - [An undo skipped keys that only lay between those of a later import](undo-skips-keys-of-no-later-import.md)
 - [An import created a key again that was deleted while it ran](import-creates-deleted-key.md)
 - [An import took an unreadable note of a recovery for none](import-reads-bad-word-as-none.md)
@@ -742,3 +743,9 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [The ending of a long order stopped every backup, and the rebuilding of a node](long-order-stops-backups.md)
 - [A restore brought back ids that an idle range had forgotten](restore-revives-forgotten-id.md)
 - [A restore erased confirmed writes that came just before a crash](restore-erases-confirmed-writes.md)
+- [One full disk erased a range's history](full-follower-erases-history.md)
+- [The entries that were kept for an absent node filled the others' memory](absent-node-fills-memory.md)
+- [Emptied memtables kept a megabyte each, and a cart kept copies of plain values](large-values-linger-in-memory.md)
+- [A returning node applied hundreds of entries without a save](returning-node-applies-all-at-once.md)
+- [Moving the deadlines for a merge stopped a range, and overran its memory](skip-stops-range.md)
+- [The delays of many merges added up](merges-add-up-to-late-holds.md)

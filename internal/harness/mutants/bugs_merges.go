@@ -31,7 +31,8 @@ var _ = register([]bug{
 	}},
 	{name: "clocks-aligned-before-elapsed", edits: []edit{
 		before(applyMerge, "	right.Close()", "elapsed := header.Elapsed"),
-		{applyMerge, "calendar.Align(m.meta.Clock,", "calendar.Align(m.meta.Clock-elapsed,"},
+		before(applyMerge, "	clock, leftLeap, rightLeap, delay :=", "m.meta.Clock -= elapsed"),
+		before(applyMerge, "	if clock < forgotten {", "m.meta.Clock += elapsed"),
 		before(applyMerge, "	if err := m.trees.Absorb(", "merged.Clock += elapsed"),
 	}},
 	{name: "merge-forgets-by-faster-clock", edits: []edit{
