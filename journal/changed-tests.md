@@ -754,3 +754,4 @@ The review did not read the deleted tests of the Go client's former cart API, th
 |---|---|---|
 | `TestNoCrashOfAFollowerSpoilsALine` | Its consumer runs in a session of its own. The assertion is the same. | It would otherwise [be killed with its follower](bugs/follower-passes-undelivered-events.md). |
 | `FuzzExportedKey`, and a row of `TestADoubtfulFileIsRefusedWithItsLineAndCause` | **Looser.** An unquoted `'=1+1` under an export's header is read as an escaped key, and reported as tidied. | An export that a spreadsheet has saved has those bytes. |
+| The simulator's `restoreTo` | It sweeps all the keys of its base, and not only those that it restores. | A skip had ended before a split, so its last notice lay under a key of the other half, and the judge never passed it on. A real restore does, as the test above now shows. |

@@ -101,7 +101,7 @@ func (r *run) restoreTo(m *cluster.Machine, later takenImage) {
 			return err
 		})
 	}
-	sweep(command.Cursor{Span: span})
+	sweep(command.Cursor{Span: base.Meta.Range.Span}) // a notice lies under the first key that its range then had
 }
 
 func (r *run) sweepOnce(

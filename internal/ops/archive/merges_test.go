@@ -102,7 +102,7 @@ func restoreAfterSplit(t *testing.T, format formats.Version, mergesLater bool) (
 	return wrong
 }
 
-// The range has so many holds that their deadlines are moved in several steps. It splits meanwhile.
+// The range has so many holds that their deadlines are moved in several steps. It splits meanwhile, and afterwards.
 func TestARestoreIntoASkipLeavesEachHoldItsTime(t *testing.T) {
 	for _, isBaseAmidSkip := range []bool{false, true} {
 		s := newSource(t, 0)
@@ -134,7 +134,9 @@ func TestARestoreIntoASkipLeavesEachHoldItsTime(t *testing.T) {
 		s.admin(s.owner("e"), logentry.AdminCommand{Kind: logentry.Split, Key: "e", Child: keyspace.FirstRange + 1})
 		was := map[time.Duration]map[string]keyState{}
 		for i := range 100 {
-			step()
+			if step(); i == 70 { // the notice of the skip's end then lies outside the new range
+				s.admin(s.owner("c"), logentry.AdminCommand{Kind: logentry.Split, Key: "c", Child: keyspace.FirstRange + 2})
+			}
 			if s.trade(shopKeys[i%len(shopKeys)], fmt.Sprint("later", i)); i < 4 || i%20 == 0 {
 				was[s.now] = s.states()
 			}

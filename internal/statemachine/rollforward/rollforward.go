@@ -88,9 +88,11 @@ func (r *Range) add(item command.Item, isLate bool) error {
 			r.latest = max(r.latest, at)
 		}
 	}
-	isLastOfSkip := notice.TellsOfSkip && notice.Span(item.Key).Covers(r.span) && at > r.skippingAt
-	if isLastOfSkip && !(isLate && notice.Skipping.IsPending()) {
-		r.skipping, r.skippingAt = notice.Skipping, at
+	if span := notice.Span(item.Key); notice.TellsOfSkip && span.Overlaps(r.span) && at > r.skippingAt {
+		// To drop a skip can only leave holds late. To go on with one is right only for keys that share all its steps.
+		if !notice.Skipping.IsPending() || !isLate && span.Covers(r.span) {
+			r.skipping, r.skippingAt = notice.Skipping, at
+		}
 	}
 	if err := cmp.Or(err, badNotice); err != nil || notice.IsOfSpan() || !r.span.Contains(item.Key) {
 		return err
