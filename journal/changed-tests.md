@@ -658,6 +658,20 @@ An independent review judged these.
 | The two checks of the recorder above | | **Looser**, and sound by reading. |
 | The two tests of admission below | | **Looser**, because the product has changed. The first still fails without its cap. |
 
+### Pauses and leaderships
+
+These have had no second reader yet.
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestANodeWithRoomRefusesNothingThoughItsHostStealsTime`, `TestNodesWhoseHostsStealTimeComeToRest`, `TestANodeIsNotReadyForTheNextStopWhileItIsCold` | Stricter. They must pass, and the second allows no election. | Their bugs are mended. |
+| `TestAStoppingNodeSharesOutItsLoadInTurnsAndByCapacity` | Stricter. Its share is back at 0.03, and the heirs may make one transfer afterwards. | With none allowed, as at first, one seed of 16 fails. |
+| `TestUnequalNodesComeToRest` | Stricter. It allows 3 late elections, and not 6. | Of 16 seeds, 15 have none and one has 3. |
+| `TestLargeUnequalFleetsComeToRest`, `TestANodeThatHasSpentItsBudgetStillRelievesAPressedOne` | **Looser.** They wait 25 s longer. | The first cut of a capacity comes so much later. |
+| `TestSpellsOfStolenTimeDoNotAddUp` | It is `TestSpellsOfStolenTimeChangeNothing`. | It demanded that a spell of 30 s lower the level, which was the churn. |
+| `TestANodeRisesEarlyOnlyIfItsProcessorsHaveMoreRoomThanUnderPressure` | It is `TestALoweredLevelIsHeldWhateverTheNodeWasShortOf`, with the same checks. | There is no early rise. |
+| `TestTheRollGoesOnBesideADeadMachineOnceItsReplicasAreRebuilt` | It expects no pause between machines. | Readiness has replaced it. |
+
 ### Overload, listings and packed history
 
 | Test | What changed | Why |
@@ -739,6 +753,9 @@ The review did not read the deleted tests of the Go client's former cart API, th
 |---|---|---|
 | Scenario `formats-are-skipped`, and the test of which Go clients a stream serves | Each moves up by one release. The scenario still begins in format 9, and so skips two formats. | A build speaks only with the one before it. |
 | The story of a guarded stock-take on a key with a shortfall, in `rules.TestStories` | The guard that passes is `on_hand` less the shortfall, and plain `on_hand` is a `MISMATCH`. | [The old guard missed a sale](bugs/stock-take-erases-till-sale.md). |
+| `TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp`, and `TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory` | The first no longer expects a failure near the limit of memory. The second has lost its rows for a flood, and gained three for stalled or full members. | [No rule cuts the history for a flood](bugs/history-gives-way.md). |
+| `TestARestoreIntoASkipLeavesEachHoldItsTime` | It goes on until the skip has been made, and also restores amid steps that are late. | As strict. A skip now counts its work first. |
+| `TestEveryDeadlineKeepsItsRealTimeWhileTheClockSkips` | It also runs in format 12. There, after an outage, a hold may be late until the skip has been made. | Format 11 is judged as before. [No entry does all the steps that are left](bugs/skip-stops-range.md). |
 
 ## Restores and parted recoveries, since 377cd68f
 
@@ -747,6 +764,7 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Scenario `recover-names-frozen-holders` | It is now `recover-takes-back-frozen-holders`, and expects both sides' counts where it expected a refusal. | [The bug is mended](bugs/recover-ignores-frozen-half.md). |
 | `TestAFolderIsRefusedIfARecoveryHadYetToTakeOverItsLog` | A test that the split is carried out replaces it. | [Such a folder opens](bugs/old-folder-in-mid-recover.md). |
 | `TestKnownIssueARestoreIntoASkipLeavesHoldsLate` | `TestARestoreIntoASkipLeavesEachHoldItsTime` replaces it, and runs the restored range through the skip. | [The deadlines stay moved](bugs/restore-into-skip-lengthens-holds.md), and the clock gains later. |
+| The simulator's `restoreTo` | It sweeps all the keys of its base, and not only those that it restores. | A skip had ended before a split, so its last notice lay under a key of the other half, and the judge never passed it on. A real restore does, as the test above now shows. |
 
 ## With the feed's follower
 
@@ -754,4 +772,3 @@ The review did not read the deleted tests of the Go client's former cart API, th
 |---|---|---|
 | `TestNoCrashOfAFollowerSpoilsALine` | Its consumer runs in a session of its own. The assertion is the same. | It would otherwise [be killed with its follower](bugs/follower-passes-undelivered-events.md). |
 | `FuzzExportedKey`, and a row of `TestADoubtfulFileIsRefusedWithItsLineAndCause` | **Looser.** An unquoted `'=1+1` under an export's header is read as an escaped key, and reported as tidied. | An export that a spreadsheet has saved has those bytes. |
-| The simulator's `restoreTo` | It sweeps all the keys of its base, and not only those that it restores. | A skip had ended before a split, so its last notice lay under a key of the other half, and the judge never passed it on. A real restore does, as the test above now shows. |

@@ -10,12 +10,13 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
-// This file is for a record that took steps in its log's tail, which is the part that a recovery applies without knowing
-// it to be committed.
+// This file is for a record that took steps in its log's tail, which is the part that a recovery applies without
+// knowing it to be committed.
 //
 // The tail may hold acknowledged writes, so it cannot be dropped. It may instead be a fork, which the lost majority has
 // replaced by other writes, so it cannot be trusted. The record's doubt therefore begins where the tail begins, even
-// if the cart has ended since. The record keeps the tail's sales as its own, and its check puts the last of them to the keys:
+// if the cart has ended since. The record keeps the tail's sales as its own, and its check puts the last of them to the
+// keys:
 //
 //   - A key that lists the sale has made it, so the sale was committed.
 //   - A key that still holds the units, and has taken no later write, makes the sale now.
@@ -85,6 +86,15 @@ func (r *Record) DistrustTail(d Doubt, sales []command.LogicalTime, at Moment) {
 // No key is to make such a sale any more.
 func (r *Record) Disowns(soldAt command.LogicalTime) bool {
 	return r.Lost && soldAt > r.Doubt.latest()
+}
+
+// DisownsPartSale is Disowns, for what AppendPartSale wrote.
+func (r *Record) DisownsPartSale(in *wire.Reader) bool {
+	if !r.Lost {
+		return false
+	}
+	sales, _ := ListPartSale(nil, "", "", in)
+	return len(sales) > 0 && r.Disowns(command.LogicalTime(sales[0].M))
 }
 
 // followsOtherHistory reports whether a check puts a sale of the tail to a key that can neither show nor make it.
