@@ -764,6 +764,7 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Scenario `recover-names-frozen-holders` | It is now `recover-takes-back-frozen-holders`, and expects both sides' counts where it expected a refusal. | [The bug is mended](bugs/recover-ignores-frozen-half.md). |
 | `TestAFolderIsRefusedIfARecoveryHadYetToTakeOverItsLog` | A test that the split is carried out replaces it. | [Such a folder opens](bugs/old-folder-in-mid-recover.md). |
 | `TestKnownIssueARestoreIntoASkipLeavesHoldsLate` | `TestARestoreIntoASkipLeavesEachHoldItsTime` replaces it, and runs the restored range through the skip. | [The deadlines stay moved](bugs/restore-into-skip-lengthens-holds.md), and the clock gains later. |
+| The simulator's `restoreTo` | It sweeps all the keys of its base, and not only those that it restores. | A skip had ended before a split, so its last notice lay under a key of the other half, and the judge never passed it on. A real restore does, as the test above now shows. |
 
 ## With the feed's follower
 
