@@ -7,3 +7,6 @@
 **Fix.** The applier also saves between two entries, once the memtables have four saves' worth and at least 1 MiB. The peaks with carts were then 198 and 217 MiB. A memtable's offsets have 32 bits, and it now stops the node before one would wrap.
 
 **Tests.** `TestAReturningFollowerSavesBetweenTheEntriesOfOneWork` and `TestAnOffsetInAMemtableNeverWraps`.
+
+**Cost.** None that we could measure, together with [the bounds on memtables](large-values-linger-in-memory.md) and [on the log's index](absent-node-fills-memory.md). One node on two cores of a busy machine took 40,000 ordinary commands a second.
+In alternating runs a command took 13.1, 19.6, 16.5 and 20.4 µs, and without the bounds 11.8, 21.0, 19.4 and 20.3. Carts were not timed.
