@@ -16,8 +16,9 @@ The date stands for its connection, so a busy one sends it ten times a second. I
 
 **When the window has changed,** nobody knows any more what it was. But under any window an id is kept for 9.5 s of ticks. So a date of up to 9 s before the change is still safe, and an ordinary failover across a change is repeated.
 
-**What it assumes.** The estimate runs ahead by any time for which the ticks stood still while the connection sent no write. A copy must be delayed for that much longer before it is refused.
-So a double takes an outage of the directory, a connection that is idle throughout, and then a delay beyond the id's retention. The client's own limit of half a window still applies.
+**A date that runs ahead.** The estimate gains any time that the ticks lose while its connection is idle. We first accepted that, for an outage of the directory.
+An independent review then shortened the window, which drops up to a minute, and had a proxy keep a copy for 35 s: both packages counted it twice.
+So the node also refuses a date that is over two periods ahead of its tick. No copy can then settle long before its date. The package hears the tick with the refusal, and dates the write anew unless it is in doubt.
 
 **Cost.** One run of `make bench-sdk`, on three busy cores, gave these medians for the package over its bare library: 1.10, 1.13 and 0.98 for one write at a time in Python, asyncio and TypeScript,
 and 1.00, 1.00 and 1.06 for batches of writes. The manual's figures from before are 1.01, 1.00 and 1.14, and 1.04, 1.01 and 1.10. Single pairs ranged from 0.5 to 1.8, so a cost of a tenth would not show.

@@ -6,8 +6,8 @@
 
 **Cause.** A resolver waits 5 s for its first server. Each of those callers gave up sooner, and its retry began with the same server.
 
-**Fix.** All of them look names up through package `names`. After 150 ms it begins a second lookup that skips the first server, and after 300 ms a third. The first success wins.
-A later server's word that there is no such name stands only after another second, since it may be a public one that lacks the shop's names.
+**Fix.** All of them look names up through package `names`. After 150 ms it begins a second lookup that skips the first server, and after 300 ms a third.
+A dial tries the hosts of every answer, and fails only once the system's own has come. A bare lookup takes a later server's word after another second. That server may be a public one that lacks the shop's names.
 
 | Not chosen | Why |
 |---|---|
@@ -15,11 +15,11 @@ A later server's word that there is no such name stands only after another secon
 | Longer timeouts | Every connection would take 5 s, and a dead node would be noticed later. |
 | Ask all servers at once | It would treble the queries of a healthy cluster, and ignore the order that its operator gave. |
 
-**Cost.** While a server is silent, each lookup takes 150 ms longer.
+**Cost.** While a server is silent, each connection takes 150 ms longer, and a verb begins a second later.
 
 **The first fix looked each name up twice**, since it left the choice among the hosts to Go's dialer. An independent review of it gave every lookup 1 s, and two restarts then stopped the cluster: both lookups had to fit in 1.3 s.
-`Dial` now tries the hosts that it has found, 300 ms apart.
+`Dial` now tries the hosts that it has found, 300 ms apart. That review also had a first server that took 250 ms, beside a second with another address. The first success had won, so every verb failed.
 
 **Not covered.** The S3 client, and the Python and TypeScript packages, use their system's resolver as it is.
 
-**Tests.** `TestASilentNameServerDelaysALookupOnlyBriefly`, `TestADialGoesOnToTheNextHostOfAName` and `TestAResolverSkipsTheSameServersInEveryQuery`.
+**Tests.** `TestASilentNameServerDelaysALookupOnlyBriefly`, `TestADialTakesTheFirstHostThatAccepts` and `TestAResolverSkipsTheSameServersInEveryQuery`.

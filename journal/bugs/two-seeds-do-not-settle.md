@@ -55,3 +55,6 @@ The test is `TestTheHistoryOfARunThatDoesNotSettleIsJudged`.
 
 **Seed 94010040 of `2cdbc8b4`** is the simulator's mistake. No attempt to finalize had taken effect, but a node that had set its folder aside raised its new one to the founders' format.
 The simulator took that for the beginning of finalizing, which must end without the operator, and so never asked again. It now counts only a rise to the new format. With that change alone, the seed finalizes in half a second.
+
+Seed 2426 also failed for a while, in a build between 377cd68f and the next release. Two interrupted recoveries had parted n1 from the others, and n2 had then crashed. The simulated operator emptied n1, declined to give it up, and cancelled.
+That leaves [a crash beside a lost node](../histories-alike.md#waits), which waits for `--excuse`, and the operator did not go on to that. This is from reading the trace, and nothing was changed.

@@ -139,11 +139,12 @@ func (r Reading) LatestStampAfter(d time.Duration) Tick { return r.Now.Add(min(d
 
 // Covers reports whether a write with this stamp is sure to find the record of any copy that has settled since its
 // sender first sent it. sent is the sender's estimate of the tick at that time, which may be a period ahead.
+// One that is further ahead is false, since the count has lost time, and would hide as much of a copy's delay.
 //
 // r says nothing of the window before Since. Under any window, however, a record outlasts the least retention.
 func (r Reading) Covers(sent, stamp Tick) bool {
 	const leastRetention = MinWindow + (slackPeriods+horizonPeriods-1)*shortestPeriod
-	return stamp < sent.Add(r.Window) && r.Since < sent.Add(leastRetention)
+	return sent <= r.Now.Add(2*r.Period()) && stamp < sent.Add(r.Window) && r.Since < sent.Add(leastRetention)
 }
 
 // reach is how far the stamp of a timely repeat can be beyond a tick before which its command settled.

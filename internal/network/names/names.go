@@ -21,48 +21,69 @@ const (
 	maxServers = 3
 	// hedgeDelay is how long a lookup may take before the next server is asked too.
 	hedgeDelay = 150 * time.Millisecond
-	// denialDelay is how long the earlier servers have to contradict a later one that does not know a name.
-	denialDelay = time.Second
+	// contradictionDelay is how long the first server has to contradict a later one, where no connection can tell.
+	contradictionDelay = time.Second
 	// nextHostDelay is how long a connection may take before a name's next host is tried too, as in net.Dialer.
 	nextHostDelay = 300 * time.Millisecond
 )
 
 // LookupHost is like net.Resolver's.
 func LookupHost(ctx context.Context, name string) ([]string, error) {
-	found := lookUp(ctx, name)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	found := bestOf(hedge(ctx, askerOf(name)))
 	return found.hosts, found.err
 }
 
-// Dial connects to a HOST:PORT by TCP, with one lookup.
+// bestOf returns the system's own answer, or else one that it has not contradicted in time.
+func bestOf(answers <-chan answer) (best answer) {
+	var stands <-chan time.Time
+	for {
+		select {
+		case a := <-answers:
+			failure, _ := errors.AsType[*net.DNSError](a.err)
+			switch {
+			case a.isOwn:
+				return a
+			case stands == nil && (a.err == nil || failure != nil && failure.IsNotFound):
+				best, stands = a, time.After(contradictionDelay)
+			case a.err == nil && best.err != nil:
+				best = a
+			}
+		case <-stands:
+			return best
+		}
+	}
+}
+
+// Dial connects to a HOST:PORT by TCP.
 func Dial(ctx context.Context, addr string) (net.Conn, error) {
 	dial := new(net.Dialer).DialContext
 	name, port, err := net.SplitHostPort(addr)
 	if err != nil || name == "" || isAddress(name) {
 		return dial(ctx, "tcp", addr)
 	}
-	hosts, err := LookupHost(ctx, name)
-	if err != nil {
-		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
-	}
-	return dialFirst(ctx, hosts, port, dial)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return dialFirst(ctx, hedge(ctx, askerOf(name)), port, dial)
 }
 
-// dialFirst returns the first connection that any of some hosts accepts, or else the first failure.
-// It turns to the next host once an attempt has failed, or has taken nextHostDelay.
-func dialFirst(ctx context.Context, hosts []string, port string, dial dialFunc) (_ net.Conn, failure error) {
+// dialFirst returns the first connection that any host of some answers accepts. It turns to the next host once an
+// attempt has failed or has taken nextHostDelay. It fails only after the system's own answer, since a later server may
+// be a public one that does not know the shop's names. The caller must end ctx afterwards.
+func dialFirst(ctx context.Context, answers <-chan answer, port string, dial dialFunc) (_ net.Conn, failure error) {
 	type attempt struct {
 		conn net.Conn
 		err  error
 	}
 	attempts, returned := make(chan attempt), make(chan struct{})
 	defer close(returned)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	for begun, ended := 0, 0; ended < len(hosts); {
+	var untried []string
+	for underWay := 0; answers != nil || underWay > 0 || len(untried) > 0; {
 		var next <-chan time.Time
-		if begun < len(hosts) {
-			addr := net.JoinHostPort(hosts[begun], port)
-			begun, next = begun+1, time.After(nextHostDelay)
+		if len(untried) > 0 {
+			addr := net.JoinHostPort(untried[0], port)
+			untried, underWay, next = untried[1:], underWay+1, time.After(nextHostDelay)
 			go func() {
 				conn, err := dial(ctx, "tcp", addr)
 				select {
@@ -75,11 +96,19 @@ func dialFirst(ctx context.Context, hosts []string, port string, dial dialFunc) 
 			}()
 		}
 		select {
+		case a := <-answers:
+			if !a.isOwn {
+				untried = append(untried, a.hosts...)
+				break
+			}
+			if answers, untried, failure = nil, a.hosts, nil; a.err != nil {
+				failure = &net.OpError{Op: "dial", Net: "tcp", Err: a.err}
+			}
 		case a := <-attempts:
 			if a.err == nil {
 				return a.conn, nil
 			}
-			ended, failure = ended+1, cmp.Or(failure, a.err)
+			underWay, failure = underWay-1, cmp.Or(failure, a.err)
 		case <-next:
 		}
 	}
@@ -95,50 +124,43 @@ func isAddress(name string) bool {
 type answer struct {
 	hosts []string
 	err   error
+	isOwn bool // it is the system's, which skips no server
 }
 
-func lookUp(ctx context.Context, name string) answer {
-	return hedge(ctx, func(ctx context.Context, skipped int) answer {
+// An asker looks one name up, without so many of the first servers.
+type asker = func(ctx context.Context, skipped int) ([]string, error)
+
+func askerOf(name string) asker {
+	return func(ctx context.Context, skipped int) ([]string, error) {
 		resolver := net.DefaultResolver
 		if skipped > 0 {
 			resolver = &net.Resolver{PreferGo: true, Dial: skipping(skipped, new(net.Dialer).DialContext)}
 		}
-		hosts, err := resolver.LookupHost(ctx, name)
-		return answer{hosts, err}
-	})
+		return resolver.LookupHost(ctx, name)
+	}
 }
 
-// hedge returns the first success of some lookups, each of which skips one server more. The failure of the first, which
-// is the system's own, is final.
-func hedge(ctx context.Context, ask func(ctx context.Context, skipped int) answer) answer {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	own, hedged := make(chan answer, 1), make(chan answer, maxServers)
-	go func() { own <- ask(ctx, 0) }()
-	next := time.NewTicker(hedgeDelay)
-	defer next.Stop()
-	var denial answer
-	var denialStands <-chan time.Time
-	for asked := 1; ; {
-		select {
-		case a := <-own:
-			return a
-		case a := <-hedged:
-			if a.err == nil {
-				return a
+// hedge begins the system's own lookup, which always gives an answer. Until it has, each hedgeDelay begins one that
+// skips a server more.
+func hedge(ctx context.Context, ask asker) <-chan answer {
+	answers := make(chan answer, maxServers)
+	unanswered, stopHedging := context.WithCancel(ctx)
+	go func() {
+		hosts, err := ask(ctx, 0)
+		stopHedging()
+		answers <- answer{hosts, err, true}
+	}()
+	for skipped := 1; skipped < maxServers; skipped++ {
+		go func() {
+			select {
+			case <-time.After(time.Duration(skipped) * hedgeDelay):
+				hosts, err := ask(unanswered, skipped)
+				answers <- answer{hosts, err, false}
+			case <-unanswered.Done():
 			}
-			if failure, ok := errors.AsType[*net.DNSError](a.err); ok && failure.IsNotFound && denialStands == nil {
-				denial, denialStands = a, time.After(denialDelay)
-			}
-		case <-denialStands:
-			return denial
-		case <-next.C:
-			if skipped := asked; skipped < maxServers {
-				go func() { hedged <- ask(ctx, skipped) }()
-				asked++
-			}
-		}
+		}()
 	}
+	return answers
 }
 
 type dialFunc = func(ctx context.Context, network, server string) (net.Conn, error)

@@ -15,7 +15,7 @@ import (
 // write. Only the client knows what came before that, and can say so with CLIENT SENTAT.
 
 // sentTooLongAgo is a reason for TRYAGAIN. The Python and TypeScript packages recognise its first words.
-const sentTooLongAgo = "sent too long ago, by CLIENT SENTAT, for an earlier copy to be remembered"
+const sentTooLongAgo = "sent too long ago for an earlier copy to be remembered, or dated ahead, by CLIENT SENTAT"
 
 // setSentAt answers CLIENT SENTAT with the present tick, from which the client can estimate its next.
 func (c *conn) setSentAt(word string) ([]byte, error) {

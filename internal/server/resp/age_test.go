@@ -36,6 +36,9 @@ func sendWritesWithDates(t *testing.T) {
 		"CLIENT SENTAT soon => -ERR", "CLIENT SENTAT 0 => -ERR",
 	)
 
+	// A date that has run ahead of the ticks would make a delayed copy look fresh.
+	hear(reading).script(sentAt(reading.Next().Now), applied, sentAt(reading.Now.Add(3*reading.Period())), refused)
+
 	// Nobody knows any more how short the window was before it changed.
 	justBefore := reading.Now - ticks.Tick(0).Add(5*time.Second)
 	hear(reading.WithWindow(ticks.MaxWindow)).script(sentAt(first.Now+1), refused, sentAt(justBefore), applied)
