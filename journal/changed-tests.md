@@ -744,7 +744,7 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Scenarios `recover-completes-a-sale`, `recover-mends-late`, `recover-sells-once`, `recover-names-a-half-made-sale`, `recover-across-a-split` | They await the cluster's own mend and show its report, where they ran the operator's. Every count is as before. A lost cart that only its keys know of is listed once, by those keys. | The cluster now mends by itself. A second reader found `recover-mends-late` and one story of `recover-sells-once` **weaker**, since the mend now comes first. `recover-mends-whoever-leads` has a late mend. |
 | Scenario `recover-mends-after-a-recount` | A stock-take before the mend is refused, and is made afterwards. | It was accepted, and the mend then guessed from the history. |
 | Scenario `merge-waits-for-mend` | The refusal's words. | Any range now waits for the mend. |
-| `TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended`, now `TestAClusterMendsItsCartsThoughLarchRecoverIsInterrupted` | The sale must be made with no second run. It no longer waits to see the problem, which may last under a second. | Likewise. **Weaker** in that: no test now sees `larch status` show the problem. |
+| `TestStatusSaysThatARecoveryIsUnfinishedUntilItsCartsAreMended`, now `TestAClusterMendsItsCartsThoughLarchRecoverIsInterrupted` | The sale must be made with no second run. It no longer waits to see the problem, which may last under a second. | Likewise. **Weaker** in that: only a node's unit test, `TestAnUnfinishedRecoveryIsAProblemUntilItsRecordIsCleared`, now sees the problem. |
 | `check.Carts` and its test | A recovery may lose only a cart whose change was under way, or in format 11 one that has sold. It could lose any open cart. A commit that was refused may keep its answer once the cart is sold. | Stricter for open carts. **Looser** where a range may be of format 11, which now ends a sold cart whose sale lies in the tail. From format 12 the refused commit must keep its answer. |
 
 ## With format 12

@@ -27,6 +27,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 [Known issues](../../docs/known-issues.md) lists these for users. Many are mended in part, and each page says what remains.
 Others share [the page on histories that look alike](../histories-alike.md).
 
+- [A recovery from a survivor that had been behind for an id window can leave half a transfer, unlisted](long-absent-survivor-halves-transfer.md)
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)

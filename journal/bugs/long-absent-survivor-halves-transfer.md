@@ -1,0 +1,13 @@
+# A recovery from a survivor that had been behind for an id window can leave half a transfer, unlisted
+
+**Open.** An independent review of recovery found it on real processes, with a window of 5 s. By default it takes an absence of a day, and then the loss of the range's other replicas.
+
+**How it shows.** A transfer of 2 leaves 5 and 7, from 5 and 5. `larch recover` says that the keys are at risk, but names no cart, and `larch verify` passes.
+
+**Cause.** The transfer's record, and the other key's note of it, were forgotten after the window. The survivor never had either.
+
+**What was tried.** [The ticks now stand still](tail-misleads-the-mend.md) while the directory's leader sees a range without its majority, which mends a recovery that only comes late.
+It does not see every such range. And here the range kept its majority throughout, so [nothing is left to find](../forks-and-the-mend.md#what-stays).
+To stop the ticks for any absent replica would keep all ids for as long as a machine is dead. `larch recover` could at least say that its list is incomplete, and does not yet.
+
+**Test.** The scenario `known-issue-long-absent-survivor-halves-transfer` is expected to fail.
