@@ -15,9 +15,8 @@ import (
 // This file is the mend that follows a recovery which may have lost writes. It is the cluster's own work.
 //
 // The recovery's plan leaves a record in the directory, and whoever leads the directory mends for as long as that
-// stands.
-// A mend is safe to repeat, so a new leader simply begins again. Meanwhile no tick is added, so no range forgets a
-// record or a sale, and leaders refuse the commands for which command.Op.AwaitsMend holds.
+// stands. A mend is safe to repeat, so a new leader simply begins again. Meanwhile no tick is added, so no range
+// forgets a record or a sale, and leaders refuse the commands for which command.Op.AwaitsMend holds.
 //
 // Invariant: when the record is cleared, every key has made each sale that a record has kept, every record that lacks
 // a sale is lost, and no record has such a sale or a check still on its way.

@@ -13,8 +13,8 @@ import (
 // units gone.
 
 // maxRetries bounds the attempts of one change under one leader. Two rivals collide so often about once in a billion
-// races.
-// It ends the change of a cart whose line holds less than its record says, for which the reads always seem enough.
+// races. It ends the change of a cart whose line holds less than its record says, for which the reads always seem
+// enough.
 const maxRetries = 12
 
 // rereadPause keeps a read that fails at once from being repeated without a rest.
