@@ -48,8 +48,11 @@ Beginning the throttle after 200 ms sent an overloaded node too much at first, a
 ## Liveness
 
 A probe carries its sender's clock, so the gap between two stamps is the sender's own pause, whatever the link and the observer do. Both rules use that, and one new constant: pauses are remembered for a minute.
-**The cost:** a node that has paused for over 175 ms and dies within the minute is missed after 600 ms, and not 350. And a node that pauses is not found slow while half of its neighbours have lately lost a third as much.
+**The cost:** a node that has paused for over 175 ms and dies within the minute is missed after 600 ms, and not 350. And a node that pauses is not found slow while half of its neighbours have lost a fifth as much in the last minute.
 Asking that of most neighbours, and for half as much, still had a withdrawal in all eight seeds.
+
+We first compared a node's last two seconds with its neighbours' worst two of the last minute. An independent review showed that one pause of a neighbour then kept a slow node leading for 30 s, where 377cd68f took 2 to 3.
+Both sides are now sums over a minute, so that node is found within seven seconds in the simulator. With a factor of three, 2 seeds of 24 had elections as pauses began on all nodes. With five, none of 48 did.
 
 The first node to pause among steady ones is rightly found slow, and comes back by steps within a minute. A pause of over 600 ms still costs an election, and transfers for balance afterwards.
 

@@ -203,3 +203,20 @@ func TestANodeThatPausesIsSlowOnlyIfItsNeighboursDoNot(t *testing.T) {
 		}
 	}
 }
+
+func TestOnePauseOfANeighbourDoesNotExcuseANodeThatKeepsPausing(t *testing.T) {
+	c := newTrio()
+	pause := func(n *loaded, stopped, running time.Duration) {
+		n.process.Pause()
+		c.Run(stopped)
+		n.process.Resume()
+		c.Run(running)
+	}
+	pause(c.nodes[2], 500*time.Millisecond, 3*time.Second)
+	for range 20 {
+		pause(c.nodes[1], 150*time.Millisecond, 200*time.Millisecond)
+	}
+	if c.nodes[1].Slow() == "" {
+		t.Error("after seven seconds it is not found slow")
+	}
+}
