@@ -43,9 +43,6 @@ var _ = register([]bug{
 	{name: "ranges-forget-before-recovery", edits: []edit{
 		{"server/core/carts.go", " && !m.seesRangeWithoutMajority()", ""},
 	}},
-	{name: "mend-sells-on-recount-of-tail", unit: "statemachine/apply", edits: []edit{
-		{applyDissolve, "	m.rememberRecounts(tail, pieces)\n", ""},
-	}},
 	{name: "disowned-part-sale-repeats-as-ok", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/receipts.go", "q.Sale = 0 //", "//"},
 	}},

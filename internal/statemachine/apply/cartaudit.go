@@ -139,7 +139,7 @@ func (m *Machine) appendSales(items []command.Item, name, value []byte, c *comma
 		return appendFinished(items, key, string(encoded), since)
 	}
 	memo, err := decodeMemo(encoded)
-	if soldAt := memo.sales.Latest(); soldAt >= since && cart != recountMemo {
+	if soldAt := memo.sales.Latest(); soldAt >= since {
 		items = append(items, command.Item{Key: key, Value: cart, N: int64(memo.soldUnder), M: int64(soldAt), Stock: true})
 	}
 	return items, err

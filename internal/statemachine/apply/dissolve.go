@@ -46,7 +46,7 @@ func (m *Machine) Dissolve(rest []*pb.Entry, pieces []Piece, tombstone keyspace.
 	m.holdFloor()
 	earlierGaps := m.meta.Gaps
 	m.meta.AddGap(tail.after)
-	m.meta.AddGap(m.meta.Logical) // format 11 takes the latest gap for where the recovery's own writes begin
+	m.meta.AddGap(m.meta.Logical) // the latest gap is where the recovery's own writes begin
 	doubt := carts.Doubt{After: max(tail.after, 1), Recovery: keyspace.GenerationOf(pieces[0].Epoch)}
 	if err := m.partCartsOfPieces(pieces, earlierGaps, doubt); err != nil {
 		return err
@@ -54,7 +54,6 @@ func (m *Machine) Dissolve(rest []*pb.Entry, pieces []Piece, tombstone keyspace.
 	if err := m.distrustTail(tail, pieces, earlierGaps, doubt); err != nil {
 		return err
 	}
-	m.rememberRecounts(tail, pieces)
 	had := m.meta.Range.Span
 	children := make([]statedb.Meta, len(pieces))
 	for i, d := range pieces {
@@ -86,15 +85,6 @@ type tailLedger struct {
 	after command.LogicalTime
 	// sales has each record that took a step in the tail, with the times of the sales that it decided there.
 	sales map[string][]command.LogicalTime
-	// recounts has the time of each key's last stock-take, import or delete in the tail.
-	recounts map[string]command.LogicalTime
-}
-
-// noteRecount does nothing unless a tail is being applied.
-func (t *tailLedger) noteRecount(key string, at command.LogicalTime) {
-	if t != nil {
-		t.recounts[strings.Clone(key)] = at
-	}
 }
 
 func (t *tailLedger) noteRecord(name string, r *carts.Record) {
@@ -123,9 +113,7 @@ func (m *Machine) applyRestOfLog(rest []*pb.Entry, pieces []Piece) (*tailLedger,
 	if err := m.ApplyTail(rest[:trusted]); err != nil {
 		return nil, err
 	}
-	tail := &tailLedger{
-		after: m.meta.Logical, sales: map[string][]command.LogicalTime{}, recounts: map[string]command.LogicalTime{},
-	}
+	tail := &tailLedger{after: m.meta.Logical, sales: map[string][]command.LogicalTime{}}
 	floor, format := m.meta.Floor, m.meta.Format
 	m.carts.tail = tail
 	err := m.ApplyTail(rest[trusted:])
@@ -138,17 +126,6 @@ func (m *Machine) applyRestOfLog(rest []*pb.Entry, pieces []Piece) (*tailLedger,
 
 func isAtRisk(key string, pieces []Piece) bool {
 	return slices.ContainsFunc(pieces, func(p Piece) bool { return p.LostIn != 0 && p.Contains(key) })
-}
-
-// rememberRecounts has each key that the tail has counted remember when, for isRecountedSinceSale. Format 11 cannot.
-func (m *Machine) rememberRecounts(tail *tailLedger, pieces []Piece) {
-	for _, key := range slices.Sorted(maps.Keys(tail.recounts)) {
-		if at := tail.recounts[key]; at > tail.after && isAtRisk(key, pieces) && m.meta.Format >= formats.V12 {
-			m.meta.Logical++
-			m.putMemo(key, recountMemo, lineMemo{sales: carts.Sales{{At: at}}, onlyTimes: true})
-			m.record(key)
-		}
-	}
 }
 
 // distrustTail tells each record that took a step in the tail, and that a piece at risk takes, of its doubt.

@@ -60,8 +60,8 @@ func (m *Machine) writeLine(key string, c *command.Command, write carts.Write) (
 	}
 	before.HoldTaken = nameTaken || user.bars(c.ID)
 
-	if write.Sell != 0 && len(m.meta.Gaps) > 0 {
-		if recounted, err := m.isRecountedSinceSale(key, c, write.SoldAt); err != nil {
+	if c.N == command.SaleIsLate && m.meta.Format >= formats.V11 {
+		if recounted, err := m.isRecountedSinceRecovery(key); err != nil {
 			return reply, err
 		} else if recounted { // the count allows for the sale already, so the key only lists it
 			write.Sell = 0

@@ -82,9 +82,7 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 		if mayCreate || r.old.Kind != rules.Missing {
 			code = rules.WriteStock(&set, &r.new, new(rules.Outcome), m.meta.Format).Code
 		}
-		if r.confirmed = code == command.OK && r.new == r.old; code == command.OK {
-			m.carts.tail.noteRecount(r.key, m.meta.Logical)
-		}
+		r.confirmed = code == command.OK && r.new == r.old
 		if code == command.OK && r.new.Shortfall() > 0 {
 			code = command.ShortRow
 		}

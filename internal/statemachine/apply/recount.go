@@ -95,27 +95,6 @@ func (m *Machine) changesSince(key string, after command.LogicalTime, id string)
 	return since, cmp.Or(err, malformed)
 }
 
-// recountMemo, in place of a cart's name, is that of the memo in which a key has the time of its last recount in a
-// tail.
-const recountMemo = ""
-
-// isRecountedSinceSale reports whether a key's count allows for a sale that a recovery may have lost.
-//
-// From format 12 no stock is taken until the mend has finished, so only one in the survivor's tail can. If that is no
-// fork, it came before every lost write. But if it is later than the sale's decision, the two were under way together,
-// and either order is right. If it is a fork, then it was never confirmed, and it allows for the sales that were
-// decided before it.
-func (m *Machine) isRecountedSinceSale(key string, c *command.Command, soldAt command.LogicalTime) (bool, error) {
-	switch {
-	case m.meta.Format >= formats.V12:
-		memo, err := m.memoOfLine(key, recountMemo)
-		return memo.sales.Latest() > soldAt, err
-	case m.meta.Format == formats.V11 && c.N == command.SaleIsLate:
-		return m.isRecountedSinceRecovery(key)
-	}
-	return false, nil
-}
-
 // isRecountedSinceRecovery reports whether a key's history shows a stock-take, an import or a delete after its latest gap.
 // Where the history cannot tell, a lost sale is made: that may hide units, but never sells any that are not there.
 func (m *Machine) isRecountedSinceRecovery(key string) (recounted bool, _ error) {

@@ -239,9 +239,6 @@ func (m *Machine) writeRow(key string, c *command.Command, row *rules.Row) (resu
 	}
 	// A stock-take that finds the count right is news too. A repeat of it has touched nothing.
 	isStockTake := c.Op == command.StockSet && result.Code == command.OK && m.trees.Touched()
-	if isStockTake || c.Op == command.StockDel && *row != old {
-		m.carts.tail.noteRecount(key, m.meta.Logical)
-	}
 	if *row != old || isStockTake {
 		*row = m.changeRow(key, old, *row)
 	}
