@@ -23,6 +23,7 @@ import (
 	"github.com/larchkv/larch/internal/server/slowclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/storage/room"
+	"github.com/larchkv/larch/internal/sys/pread"
 )
 
 // complaintPeriod is how often a node that cannot start yet says why.
@@ -43,10 +44,11 @@ func Run(ctx context.Context, cfg Config) error {
 		case errors.As(err, &tenure.reopening):
 			startAnew, tenure.hasReopened = false, true
 		case errors.Is(err, datadir.ErrCorrupt) && !startAnew:
-			if err := awaitServedByOthers(ctx, cfg, err); err != nil {
+			err := awaitServedByOthers(ctx, cfg, err)
+			if err != nil && !errors.Is(err, errReadAgain) {
 				return err
 			}
-			startAnew = true
+			startAnew = err == nil
 		case room.Lacking(err):
 			if time.Now().After(complainAt) {
 				cfg.Logger.Error("waiting to start until the disk has some space", "error", err)
@@ -59,6 +61,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	return nil
 }
+
+// errReadAgain ends a wait over a read error, which may have passed, while the cluster still needs this node's data.
+var errReadAgain = errors.New("the store is to be read again")
 
 // awaitServedByOthers waits until every range has a leader without this node, which shows that
 // all that its corrupt store holds can be copied again. Whatever corrupted it may have
@@ -105,6 +110,9 @@ func awaitServedByOthers(ctx context.Context, cfg Config, corruption error) erro
 			return errors.Join(corruption, err)
 		}
 		cfg.Logger.Error("the store is corrupt, and is left as it is while the cluster cannot do without it; see larch status", "obstacle", err)
+		if errors.Is(corruption, pread.ErrUnreadable) {
+			return errReadAgain
+		}
 	}
 }
 

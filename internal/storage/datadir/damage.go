@@ -11,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 	"github.com/larchkv/larch/internal/storage/statedb"
+	"github.com/larchkv/larch/internal/sys/pread"
 )
 
 // This file keeps damage from costing more than the replicas that it touches.
@@ -19,9 +20,16 @@ import (
 // its next start finds the ranges that cannot be read. The store opens with those marked, and they must never run.
 // So does a start that finds the file of a run lost, or a save in a segment of the journal.
 // Any other corruption condemns the whole store, and so does a report that no range bears out.
+//
+// A page that the disk cannot read is damage too. But that may pass, so a report of nothing else is withdrawn if every
+// range can be read through.
 
-// confinedPrefix begins each line of the report that is about the file of a run.
-const confinedPrefix = "in a run: "
+const (
+	// confinedPrefix begins each line of the report that is about the file of a run.
+	confinedPrefix = "in a run: "
+	// unreadablePrefix begins those of them that are about a failed read.
+	unreadablePrefix = confinedPrefix + "unreadable: "
+)
 
 var errReported = fmt.Errorf("%w: the file %s says how", ErrCorrupt, damagedFile)
 
@@ -34,9 +42,12 @@ type damage struct {
 	salvaging bool // see statedb.Config.Salvage
 }
 
-func (d *damage) isConfined() bool {
+func (d *damage) isConfined() bool { return d.reportsOnly(confinedPrefix) }
+
+// reportsOnly reports whether there is a report, and each of its lines has a prefix.
+func (d *damage) reportsOnly(prefix string) bool {
 	for line := range strings.Lines(d.report) {
-		if !strings.HasPrefix(line, confinedPrefix) {
+		if !strings.HasPrefix(line, prefix) {
 			return false
 		}
 	}
@@ -46,7 +57,9 @@ func (d *damage) isConfined() bool {
 // reportDamage adds some corruption to the report.
 func (s *Store) reportDamage(corruption error) error {
 	d, line := &s.damage, strings.ReplaceAll(corruption.Error(), "\n", "; ")+"\n"
-	if errors.Is(corruption, sortedrun.ErrDamaged) {
+	if errors.Is(corruption, pread.ErrUnreadable) {
+		line = unreadablePrefix + line
+	} else if errors.Is(corruption, sortedrun.ErrDamaged) {
 		line = confinedPrefix + line
 	}
 	d.mu.Lock()
@@ -64,11 +77,12 @@ func (s *Store) openDamaged() error {
 	if err != nil || !s.damage.isConfined() {
 		return errReported
 	}
-	return s.salvage(errReported)
+	return s.salvage(errReported, s.damage.reportsOnly(unreadablePrefix))
 }
 
 // salvage opens a state that has damaged runs, and marks the ranges that need those. If it cannot, it returns the cause.
-func (s *Store) salvage(cause error) error {
+// mayPass says that the cause is only a failed read, and so counts for nothing if no range bears it out.
+func (s *Store) salvage(cause error, mayPass bool) error {
 	if s.converting {
 		return cause
 	}
@@ -91,11 +105,28 @@ func (s *Store) salvage(cause error) error {
 			found[d.ID] = true
 		}
 	}
-	if len(found) == 0 {
+	if len(found) == 0 && mayPass {
+		return s.openRecovered()
+	} else if len(found) == 0 {
 		return cause
 	}
 	s.damage.ranges = found
 	return nil
+}
+
+// openRecovered opens the state as a sound one, once its read errors have passed.
+func (s *Store) openRecovered() error {
+	s.cfg.Logger.Warn("the disk's read errors have passed, and every range is sound")
+	if err := s.closeData(); err != nil {
+		return err
+	}
+	if s.damage.report != "" {
+		if err := s.removeReport(); err != nil {
+			return err
+		}
+	}
+	s.damage.salvaging = false
+	return s.openState()
 }
 
 // ReadThrough reads all of a range's state, and reports whether it is damaged. If so, that is durably noted.

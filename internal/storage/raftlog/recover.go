@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/sys/pread"
 )
 
 // ErrDamaged reports that something which had been synced can no longer be read.
@@ -129,7 +130,9 @@ func (rec *recovery) openSegments() error {
 
 func (rec *recovery) replaySegment(number uint32, seg vfs.File) error {
 	data, err := rec.read(seg)
-	if err != nil {
+	if err = pread.Mark(rec.log.segments.path(number), err); errors.Is(err, pread.ErrUnreadable) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
 		return err
 	}
 	l := rec.log

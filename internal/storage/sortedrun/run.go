@@ -261,8 +261,10 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 	}
 	if errors.Is(err, io.EOF) {
 		return r.damaged("is too short")
+	} else if err != nil {
+		return ReadError(r.name(), err)
 	}
-	return err
+	return nil
 }
 
 // BytesWithin returns the size of the pages that may have keys from lower up to upper, which is
@@ -281,6 +283,15 @@ func (r *Run) name() string { return r.folder.path(r.Number) }
 
 // ErrDamaged is corruption that is confined to the bytes of some runs.
 var ErrDamaged = fmt.Errorf("%w", pebble.ErrCorruption)
+
+// ReadError classifies the error, if any, of a read from a file that holds runs. A bad sector is ErrDamaged, and also
+// pread.ErrUnreadable.
+func ReadError(path string, err error) error {
+	if err = pread.Mark(path, err); errors.Is(err, pread.ErrUnreadable) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
 
 func (r *Run) damaged(how string) error {
 	return fmt.Errorf("%w: the file %s %s", ErrDamaged, r.name(), how)

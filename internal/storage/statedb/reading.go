@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/sys/pread"
 )
 
 // A tableFile is one of Pebble's tables, open for reading. It has a descriptor only during a read.
@@ -35,7 +37,7 @@ func (t tableFile) ReadAt(p []byte, offset int64) (n int, _ error) {
 		n, err = f.ReadAt(p, offset)
 		return err
 	})
-	return n, err
+	return n, pread.Mark(t.name, err)
 }
 
 func (t tableFile) Prefetch(offset, length int64) error {
@@ -64,11 +66,30 @@ func (fs readingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	case strings.HasPrefix(base, "MANIFEST-"):
 		return fs.openManifest(name)
 	}
-	return fs.FS.Open(name, options...)
+	return fs.openStream(name, options...)
+}
+
+// A streamFile is one of Pebble's other files, which it reads from start to end.
+type streamFile struct {
+	vfs.File
+	name string
+}
+
+func (f streamFile) Read(p []byte) (int, error) {
+	n, err := f.File.Read(p)
+	return n, pread.Mark(f.name, err)
+}
+
+func (fs readingFS) openStream(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return streamFile{f, name}, nil
 }
 
 func (fs readingFS) openManifest(name string) (vfs.File, error) {
-	f, err := fs.FS.Open(name)
+	f, err := fs.openStream(name)
 	if err != nil {
 		return nil, err
 	}

@@ -196,7 +196,7 @@ func (g *segments) readLast(into *bytes.Buffer) error {
 	}
 	s.bytes, err = into.ReadFrom(file)
 	g.fileBytes.Add(s.bytes)
-	return errors.Join(err, file.Close())
+	return errors.Join(sortedrun.ReadError(g.path(s.number), err), file.Close())
 }
 
 // adoptSeparated verifies and counts a save of the newest segment, whose file has those bytes.
