@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/placement"
+	"github.com/larchkv/larch/internal/multiraft/replica"
 )
 
 const (
@@ -36,6 +37,7 @@ type move struct {
 	began, offered, stepped time.Duration
 	waited                  time.Duration // before began, for its transferee to prepare
 	changing                bool          // a change of members awaits its outcome
+	copyingAt               time.Duration // when it was last seen to wait for a learner whose node was up
 }
 
 // party is a node whose load a move changes.
@@ -70,6 +72,13 @@ func newTransfer(w *ledRange, self, transferee keyspace.NodeID, cause observe.Ev
 		cause: cause, optional: cause == observe.TransferForBalance,
 		parties: []party{{node: transferee, role: lead}, {node: self, role: yield}},
 	}
+}
+
+// outlastsSilence reports whether a move that is stuck on a learner should wait for it, since the learner's snapshot
+// will go on where it was if its node is heard again. To begin anew would cost the time that the copying has had, so
+// the move waits for as long again, and at most doubles the loss.
+func (m *move) outlastsSilence(learner replica.Follower, now time.Duration) bool {
+	return learner.GetsSnapshot && !learner.Lost && now-m.copyingAt < m.copyingAt-m.stepped
 }
 
 // cost is what m counts against the sender's budget.

@@ -250,9 +250,13 @@ func (v *mover) advance(m *move) {
 	}
 	p := m.party(next.Node)
 	unasked := next.Step == keyspace.AddLearner && (p == nil || p.role != take || p.added)
+	if next.Verb == placement.Wait {
+		m.copyingAt = v.now()
+	}
 	switch {
 	case next.Verb == placement.Arrived:
 		v.finish(m)
+	case next.Verb == placement.Stuck && m.outlastsSilence(follower(&status, next.Node), v.now()):
 	case next.Verb == placement.Stuck, unasked, v.now()-m.stepped > stepTimeout+seconds(w.bytes()/stepBytesPerSec):
 		v.abandon(m)
 	case m.cause == observe.TransferForStop: // the heir may not be abreast just now, and there is no later round to wait for

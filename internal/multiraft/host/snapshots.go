@@ -25,6 +25,7 @@ func (g *group) SendSnapshot(to keyspace.Member, needlessFrom uint64) {
 			loan.SnapshotBegan()
 			g.applier.view(use)
 		},
+		IsNeedless: func() bool { return g.desc.Load().Removed(to.Replica) },
 		Size: snapshot.Size{
 			Bytes: g.applier.packedSize(), HistoryBytes: g.applier.historySize(),
 			OthersHave: sender.OthersHave(to.Replica), NeedlessFrom: needlessFrom,

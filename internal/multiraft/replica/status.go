@@ -34,6 +34,8 @@ type Follower struct {
 	// Lost means that this replica will never work again: its disk was replaced, or its state was set aside.
 	// The member must be removed; the node may get another.
 	Lost bool
+	// GetsSnapshot means that a snapshot for it has neither arrived nor been given up.
+	GetsSnapshot bool
 }
 
 // Status describes the replica.
@@ -51,7 +53,7 @@ func (r *Replica) Status() Status {
 	s.Leading = l.quorate
 	for i := range l.followers {
 		f := &l.followers[i]
-		view := Follower{Node: f.Node, Current: l.keepsUp(f), Lost: f.lost}
+		view := Follower{Node: f.Node, Current: l.keepsUp(f), Lost: f.lost, GetsSnapshot: r.snapshots[f.Replica]}
 		if f.silentSince != 0 && !r.snapshots[f.Replica] && !f.vacant {
 			view.Silent = r.Runtime.Now() - f.silentSince
 		}

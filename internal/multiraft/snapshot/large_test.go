@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/chores"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -125,6 +126,41 @@ func TestASilentTransferGivesWayToAnOfferThatIsRefused(t *testing.T) {
 		t.Errorf("the silent transfer has kept its reservation: %q", f.events)
 	}
 	f.finish()
+}
+
+// After the receiver's own link was broken, another range's offer may arrive before the sender has been heard again.
+func TestASilentTransferOutlastsOffersForOtherKeysOnlyForAWhile(t *testing.T) {
+	for silentFor, wantCancelled := range map[time.Duration]int{time.Second: 0, transferTimeout + 2*time.Second: 1} {
+		f := cutAfterAWhile(t)
+		f.Run(transferTimeout + time.Second)
+		f.refusal = new(Failed)
+		f.copies = func(k kind) int {
+			if k == offer {
+				return 1
+			}
+			return 0
+		}
+		other := keyspace.Initial(keyspace.DirectoryRange, f.meta.Range.Members)
+		for range silentFor / time.Second {
+			f.from.Send(Transfer{Range: other, To: other.Members[1], Done: func(Outcome) {}})
+			f.Run(time.Second)
+		}
+		if f.count("cancel") != wantCancelled {
+			t.Fatalf("after refusals for %v: %q", silentFor, f.events)
+		}
+		if f.copies = func(kind) int { return 1 }; wantCancelled == 0 {
+			f.arrivesWhole()
+		}
+	}
+}
+
+func TestATransferEndsWhenItsMemberLeavesTheRange(t *testing.T) {
+	f := newLargeFixture(t, 32<<10)
+	f.moveFar()
+	f.send()
+	f.Run(5 * time.Second)
+	f.hasLeft = true
+	f.expect("reserve", "capture", "failed", "cancel")
 }
 
 func TestChunksThatAreLostRepeatedOrOvertakenAreStagedOnceAndInOrder(t *testing.T) {

@@ -38,6 +38,7 @@ type incoming struct {
 
 	beganAt, heardAt time.Duration
 	lasted           time.Duration // until its latest chunk was staged
+	contestedAt      time.Duration // when an offer was first refused during its latest silence
 }
 
 // arrival is a chunk or a fragment.
@@ -88,7 +89,7 @@ func (r *receiver) handleOffer(in *incoming, body *wire.Reader) {
 	if in.reservation == nil {
 		for i := range r.service.receivers { // the sender will offer again
 			other := &r.service.receivers[i]
-			other.worker.Do(other.dropSilent)
+			other.worker.Do(func() { other.dropSilent(in.offered) })
 		}
 		r.finish(in, outcome)
 		return
@@ -132,12 +133,32 @@ func (r *receiver) watch(in *incoming) {
 }
 
 // dropSilent ends the transfers whose senders may be dead, since they hold keys, room and places that others need.
-func (r *receiver) dropSilent() {
+// It is called with the range of an offer that has been refused, which is nil if that could not be read.
+//
+// A silent transfer gives way at once to an offer of its own keys. Any other offer may only be the first to arrive
+// after this node's own link was broken, so the sender has a transferTimeout from then in which to be heard.
+func (r *receiver) dropSilent(refused *keyspace.Descriptor) {
+	now := r.cfg.Runtime.Now()
 	for _, id := range slices.Sorted(maps.Keys(r.active)) {
-		if in := r.active[id]; in.reservation != nil && r.silence(in) > transferTimeout {
+		in := r.active[id]
+		silence := r.silence(in)
+		if in.reservation == nil || silence <= transferTimeout {
+			continue
+		}
+		if in.contestedAt <= now-silence {
+			in.contestedAt = now
+		}
+		if in.holdsKeysOf(refused) || now > in.contestedAt+transferTimeout {
 			r.finish(in, Failed)
 		}
 	}
+}
+
+func (in *incoming) holdsKeysOf(d *keyspace.Descriptor) bool {
+	if d == nil || d.IsDirectory() != in.offered.IsDirectory() {
+		return false
+	}
+	return d.ID == in.offered.ID || d.Overlaps(in.offered.Span)
 }
 
 // goOn has the next chunk staged in its turn, if it has arrived.

@@ -21,6 +21,8 @@ type Transfer struct {
 	// Capture passes the range's present state to use, or nil if there is none.
 	Capture func(use func(*statedb.View))
 	Done    func(Outcome)
+	// IsNeedless, if set, reports whether the member has left the range, which ends the transfer. It must not block.
+	IsNeedless func() bool
 }
 
 type sender struct {
@@ -124,6 +126,10 @@ func (o *outgoing) beginWait(now time.Duration) {
 func (s *sender) watch(o *outgoing) {
 	s.cfg.Runtime.After(resendPeriod, s.whileActive(o, func() {
 		switch now := s.cfg.Runtime.Now(); {
+		case o.IsNeedless != nil && o.IsNeedless():
+			s.transmit(o, header(withdrawn, o.id, 0))
+			s.finish(o, Failed)
+			return
 		case !o.awaitsAnswer():
 			if o.view != nil || now < o.askedAt+maxPreparing {
 				s.transmit(o, header(preparing, o.id, 0))

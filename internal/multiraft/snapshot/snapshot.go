@@ -49,7 +49,7 @@ const (
 	maxTransfers = 32
 	resendPeriod = 500 * time.Millisecond
 	// transferTimeout is how long either end waits for a message from the other, about any transfer: one may be queued
-	// behind the rest. After that the transfer is silent, and its reservation gives way to any that is refused.
+	// behind the rest. After that the transfer is silent, and may have to give way: see receiver.dropSilent.
 	transferTimeout = 4 * time.Second
 	// maxPatience bounds the time for which a silent transfer keeps its files on both disks.
 	maxPatience = 2 * time.Minute

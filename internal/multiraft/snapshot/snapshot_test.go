@@ -34,6 +34,7 @@ type fixture struct {
 	copies       func(kind) int // how many times the network delivers a message
 	captureDelay time.Duration
 	refusal      *Outcome
+	hasLeft      bool          // the receiver is no member any more
 	chunkTime    time.Duration // for which each chunk occupies the link
 	distance     time.Duration // the delay of every message; if it is set, they keep their order
 
@@ -165,7 +166,7 @@ func (f *fixture) Install(st *statedb.Staging, done func(Outcome)) {
 // send offers the range under its present descriptor. What is captured is f.meta as it is by then.
 func (f *fixture) send() {
 	f.from.Send(Transfer{
-		Range: f.meta.Range, To: f.meta.Range.Members[1],
+		Range: f.meta.Range, To: f.meta.Range.Members[1], IsNeedless: func() bool { return f.hasLeft },
 		Capture: func(use func(*statedb.View)) {
 			f.note("capture")
 			f.After(f.captureDelay, func() { use(f.from.store.Range(keyspace.FirstRange).View(&f.meta)) })

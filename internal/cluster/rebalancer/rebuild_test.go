@@ -1,0 +1,45 @@
+package rebalancer_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
+)
+
+func TestABriefPartitionDoesNotRestartARebuild(t *testing.T) {
+	f := newFleet(t, 3, 1, func(c *cluster.Config) {
+		c.Host.ChoreBytesPerSec, c.Host.SnapshotChunkBytes = 8<<10, 4<<10
+	})
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 4<<10)
+	for i := range 200 {
+		_, _ = random.Read(value) // which cannot fail
+		f.do(key(i), command.Command{Op: command.Set, Value: string(value)})
+	}
+	m := f.Machine(3)
+	m.Kill()
+	m.Disk = disk.New()
+	m.Start()
+	var learner keyspace.Member
+	f.Require("the node has a learner", 30*time.Second, func() bool {
+		learner, _ = f.RangeOf(key(0)).On(m.ID)
+		return learner.Learner
+	})
+	f.Run(8 * time.Second)
+	if now, _ := f.RangeOf(key(0)).On(m.ID); now != learner {
+		t.Fatalf("the rebuild is too short for this test: the member is %+v", now)
+	}
+	mends := []func(){f.Net.Cut(1, m.ID), f.Net.Cut(2, m.ID), f.Net.Cut(m.ID, 1), f.Net.Cut(m.ID, 2)}
+	f.Run(4 * time.Second)
+	for _, mend := range mends {
+		mend()
+	}
+	f.within(5*time.Minute, nil)
+	if voter, _ := f.RangeOf(key(0)).On(m.ID); voter.Replica != learner.Replica {
+		t.Errorf("the rebuild began as %+v, and ended as %+v", learner, voter)
+	}
+}
