@@ -125,7 +125,7 @@ the seed that answered first. That was not timed apart.
 | | Why |
 |---|---|
 | The router's pauses of 5 to 40 ms | A call has one copy out at a time, so distance paces it already. A leaderless range is asked only every 20 ms. |
-| 1 MiB in flight, and one catch-up message at a time | They allow a range 15 and 7 MB a second at 70 ms. We estimate the largest store on sale at 3 MB a second, and ranges catch up side by side. |
+| 1 MiB in flight, and one catch-up message at a time | They allow a range 15 and 7 MB a second at 70 ms. We estimate the largest store on sale at 3 MB a second, and ranges catch up side by side. The second has since [become a window](bugs/distant-follower-catches-up-slowly.md). |
 | The rounds of package `pace` | A distant packet waits 3 ms at most. |
 | Waiting for all to be committed before the fast path resumes | It costs the writes of one round trip in about 12 s a second one, which is below the p99, but [uses up two fifths of its allowance](the-tail-across-regions.md#the-p99). Entering with entries in flight would change that path's argument for safety. |
 

@@ -749,3 +749,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A returning node applied hundreds of entries without a save](returning-node-applies-all-at-once.md)
 - [Moving the deadlines for a merge stopped a range, and overran its memory](skip-stops-range.md)
 - [The delays of many merges added up](merges-add-up-to-late-holds.md)
+- [Two bad sectors stopped every range](unreadable-pages-stop-cluster.md)
+- [A refused offer threw away snapshots that were about to resume](refused-offer-drops-snapshots.md)
+- [A brief network partition restarted a rebuild](brief-cuts-restart-rebuild.md)
+- [A follower in another region caught up slowly](distant-follower-catches-up-slowly.md)

@@ -18,9 +18,14 @@ const (
 	bulkyBytes = 32 << 10
 	// maxFullBackoff is the longest between two tries of the same entries at a follower whose disk is full.
 	maxFullBackoff = 10 * time.Second
+	// maxDoublings bounds a follower's window at 4 MiB, which is 60 MB a second over a round trip of 70 ms.
+	maxDoublings = 3
 )
 
 // catchUp sends a follower the entries that it has missed, one message at a time, through Host.CatchUp. Meanwhile it gets no others.
+//
+// That message is the follower's window. It doubles while most of the wait for an answer is the distance, and halves
+// while most is the link, a queue or the follower's disk. So it stays small in one room and on a narrow link.
 //
 // Entries that are merely slow are not sent again, which would only lengthen the queue that they are in. An empty append
 // that follows on from them goes the same way instead. If the follower rejects that, they were lost.
@@ -38,6 +43,9 @@ type catchUp struct {
 	after     uint64
 	last      raftlog.EntryID // they are those from after to here
 	end       uint64          // of the log, when they were given
+
+	doublings int           // of the window, from maxMessageBytes
+	sentAt    time.Duration // when the host sent the entries that are out
 
 	awaitUntil time.Duration
 	askedAt    time.Duration // when the first empty append was sent after them; zero if none was
@@ -114,7 +122,7 @@ func (r *Replica) fetchFor(m *pb.Message) (_ *raftlog.Fetch, last raftlog.EntryI
 		end = r.log.Last().Index
 	}
 	r.event(observe.LogFetched)
-	span := r.log.Span(m.GetIndex()+1, end+1, maxMessageBytes)
+	span := r.log.Span(m.GetIndex()+1, end+1, maxMessageBytes<<f.catchUp.doublings)
 	return r.log.FetchSpan(span), span.Last(), span.Weight()
 }
 
@@ -122,6 +130,9 @@ func (r *Replica) fetchFor(m *pb.Message) (_ *raftlog.Fetch, last raftlog.EntryI
 func (r *Replica) CaughtUp(to keyspace.ReplicaID) {
 	if f := r.leadership.follower(to); f != nil && f.catchUp.fetching {
 		c := &f.catchUp
+		if c.askedAt == 0 {
+			c.sentAt = r.now
+		}
 		c.fetching, c.awaitUntil, c.lag = false, r.now+catchUpTimeout+c.lag, 0
 		r.rawNode().ReportUnreachable(uint64(to)) // forget the appends that we dropped meanwhile
 	}
@@ -134,6 +145,15 @@ func (c *catchUp) acknowledged(index uint64) bool {
 	return ends
 }
 
+// resizeWindow hears that the entries which were out have been acknowledged, by a follower that is a round trip away.
+func (c *catchUp) resizeWindow(roundTrip, now time.Duration) {
+	if now-c.sentAt < 2*roundTrip {
+		c.doublings = min(c.doublings+1, maxDoublings)
+	} else {
+		c.doublings = max(c.doublings-1, 0)
+	}
+}
+
 // rejected hears that the follower lacks the entry at an index, on which an append followed.
 func (c *catchUp) rejected(index uint64, now time.Duration) {
 	c.broken, c.streamed = true, 0
@@ -142,7 +162,7 @@ func (c *catchUp) rejected(index uint64, now time.Duration) {
 	case index == c.after:
 		c.out, c.misplaced = false, true
 	case index == c.last.Index && c.askedAt != 0:
-		c.out, c.lag = false, min(now-c.askedAt, quiescedHeartbeatPeriod)
+		c.out, c.lag, c.doublings = false, min(now-c.askedAt, quiescedHeartbeatPeriod), 0
 	}
 }
 
@@ -171,4 +191,5 @@ func (b *fullBackoff) allows(m *pb.Message, shortage, needed health.Shortage, no
 // doubt stops waiting, since the follower's node has fallen silent or come back. Unless it has restarted, the link may only be full.
 func (c *catchUp) doubt(restarted bool) {
 	c.out, c.awaitUntil, c.broken, c.streamed = c.out && !restarted, 0, true, 0
+	c.doublings = 0
 }

@@ -49,6 +49,7 @@ type node struct {
 
 	syncTime    time.Duration // added to each
 	catchUpTime time.Duration // that a message from CatchUp takes to arrive
+	roundTrip   time.Duration // to it, as the others measure that
 	caughtUp    int           // the entries in those
 	lost        int           // the messages whose entries it has lost
 
@@ -252,7 +253,10 @@ func (g *group) expect(w *write, when string, ends ...command.Status) {
 
 func (n *node) Neighbour(id keyspace.NodeID) liveness.Neighbour {
 	other := n.group.nodes[id-1]
-	return liveness.Neighbour{Report: liveness.Report{State: other.Health()}, Live: !n.cutOff && !other.cutOff && !n.suspicious, Boot: 1}
+	return liveness.Neighbour{
+		Report: liveness.Report{State: other.Health()}, Live: !n.cutOff && !other.cutOff && !n.suspicious, Boot: 1,
+		RoundTrip: other.roundTrip,
+	}
 }
 
 func (n *node) Send(m Message) {

@@ -231,6 +231,7 @@ func (l *leadership) observe(m *Message) {
 		if f.catchUp.acknowledged(m.Raft.GetIndex()) {
 			// A late answer to an empty append may have set raft going, and it takes what we withheld since for sent.
 			l.r.rawNode().ReportUnreachable(uint64(f.Replica))
+			f.catchUp.resizeWindow(f.roundTrip, l.r.now)
 		}
 		l.noteMatch(f, m.Raft.GetIndex())
 	case kind == pb.MsgAppResp && f.catchUp.acknowledged(m.Raft.GetIndex()):

@@ -109,6 +109,25 @@ func TestAFollowerGainsAtThePaceHoweverFastWritesCome(t *testing.T) {
 	}
 }
 
+func TestAFollowersWindowGrowsWithDistanceAndNotOnANarrowLink(t *testing.T) {
+	const answerTime, missed = 70 * time.Millisecond, 32 * maxMessageBytes / bulkyBytes
+	for roundTrip, wantsWindow := range map[time.Duration]bool{answerTime: true, time.Millisecond: false} {
+		g := newGroup(t, Settings{}, 3, 0)
+		leader, late := g.nodes[0], g.nodes[2]
+		late.cutOff, late.roundTrip, leader.catchUpTime = true, roundTrip, answerTime
+		for range missed {
+			leader.submitBulky()
+			g.run(5 * time.Millisecond)
+		}
+		late.cutOff = false
+		g.run(16 * answerTime)
+		if hasAll := late.log.Last() == leader.log.Last(); hasAll != wantsWindow {
+			t.Errorf("%v away, the follower has %+v, and the leader %+v", roundTrip, late.log.Last(), leader.log.Last())
+		}
+		g.requireCaughtUp(late)
+	}
+}
+
 func TestAnAcknowledgementThatEndsACatchUpMayCommitAnEntryOfTheFastPath(t *testing.T) {
 	bothWays(t, func(g *group) {
 		leader := g.nodes[0]
