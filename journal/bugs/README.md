@@ -753,3 +753,5 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A refused offer threw away snapshots that were about to resume](refused-offer-drops-snapshots.md)
 - [A brief network partition restarted a rebuild](brief-cuts-restart-rebuild.md)
 - [A follower in another region caught up slowly](distant-follower-catches-up-slowly.md)
+- [A transfer that was answered `STALE` was made afterwards](stale-cart-is-carried-out.md)
+- [Three fixes broke what had worked](fixes-of-clients-regressed.md)
