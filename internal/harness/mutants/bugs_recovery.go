@@ -34,7 +34,7 @@ var _ = register([]bug{
 		{"multiraft/snapshot/receiver.go", "r.cfg.Fence.LearnAll(incarnations)", "_ = incarnations"},
 	}},
 	{name: "unknown-store-set-aside", unit: "storage/datadir", edits: []edit{
-		{"storage/datadir/store.go", "explain(err error) error {\n\tif statedb.Corrupt(err) {", "explain(err error) error {\nif err != nil {"},
+		{"storage/datadir/store.go", "explain(err error) error {\n\tif statedb.Corrupt(err) ||", "explain(err error) error {\nif err != nil ||"},
 	}},
 	{name: "change-omits-former-members", unit: "multiraft/host", edits: []edit{
 		{"multiraft/host/messages.go", "m.Incarnations = h.cfg.Fence.All()", "if g := h.ranges.group(m.Range); g != nil { m.Incarnations = h.cfg.Fence.Of(g.desc.Load()) }"},
