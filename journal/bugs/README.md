@@ -698,6 +698,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [One node that the operator's machine could not reach stopped every backup](one-dead-link-stops-backups.md)
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
+- [A repair made a node without a region a voter](repair-votes-without-region.md)
 - [A rule for one store moved other stores into one region](rule-takes-neighbours-along.md)
 - [Keys that no rule matched lay in the range of a confined store](unwritten-keys-stay-confined.md)
 - [After two regions were lost, each range kept one copy](recovered-ranges-keep-one-copy.md)

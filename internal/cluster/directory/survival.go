@@ -37,6 +37,10 @@ func (f *Fleet) Regions() Regions {
 	return regions
 }
 
+// Admit reports whether a node may be given a range. Once regions count, one without a region may not: it could stand
+// in any of them.
+func (r Regions) Admit(n Node) bool { return r == nil || n.Region != "" }
+
 // IsInACopyset reports whether a node is in a published copyset.
 func (f *Fleet) IsInACopyset(id keyspace.NodeID) bool {
 	return slices.ContainsFunc(f.Copysets, func(set Copyset) bool { return slices.Contains(set, id) })

@@ -22,7 +22,7 @@ func poolsOf(f *directory.Fleet, regions directory.Regions) pools {
 		if regions == nil {
 			n.Region = ""
 		}
-		if n.State != directory.Removed && !n.Dispensable && (regions == nil || n.Region != "") {
+		if n.State != directory.Removed && !n.Dispensable && regions.Admit(n) {
 			nodes = append(nodes, n)
 		}
 	}

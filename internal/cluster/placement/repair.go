@@ -87,7 +87,10 @@ func (v *View) bestAddition(r *Range, voters Copyset) (best keyspace.NodeID) {
 	var bestRank [6]uint64
 	for _, n := range v.Fleet.Nodes {
 		_, isMember := r.On(n.ID)
-		if !n.InService() || slices.Contains(voters, n.ID) || v.down(n.ID) || !isMember && v.refuses(n.ID) {
+		if !n.InService() || !v.regions.Admit(n) {
+			continue
+		}
+		if slices.Contains(voters, n.ID) || v.down(n.ID) || !isMember && v.refuses(n.ID) {
 			continue
 		}
 		var inRegion, inZone uint64
