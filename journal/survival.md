@@ -35,6 +35,8 @@ A rule can also make an exception with a star, as `store/*/log/` inside a confin
 
 - **Zones do not bind a repair.** A dead zone's replicas are still rebuilt in another. Status now says so, and the wait waits for their return.
 - **A verb compares the demands before and after.** It counts all nodes, then those that are to stay, and then those that are up. Any one count alone lets a case through, such as a drained node that is still counted.
+- **A second review found five holes in the judge.** It [admitted a node without a region](bugs/repair-votes-without-region.md), [did not ask for a second region](bugs/wait-passes-with-one-region.md),
+  [was given part of the fleet](bugs/client-judges-part-of-fleet.md), which made two, and [had one flag for zones](bugs/zone-survival-was-one-flag.md).
 - **Overruling needed a record.** Placement keeps a draining node that a region needs, so `--survive-less` alone would never have finished. Removing the node at once would have left every range short of a live copy.
   The node is now marked as dispensable, from format 12.
 - **Status asks each leader afresh.** The rebalancer's report of a round would have listed every range that had just changed its leader, in every cluster with zones.
@@ -53,4 +55,6 @@ It also replaced any dead voter that was draining. Another trial showed that a z
 
 ## Not done
 
-In two regions, copysets are spread over regions before zones. If one region has all its nodes in one zone, that zone can have a majority that another choice would have avoided. The demand then leaves zones out, and status has a warning.
+In two regions, copysets are spread over regions before zones. If one region has all its nodes in one zone, that zone can have a majority that another choice would have avoided. The demand then leaves zones out, unless a home keeps that region to a minority, and status has a warning.
+`TestCopysetsInTwoRegionsGiveNoZoneAMajorityIfOthersWouldNot` shows it. The cure is a limit for each region in place of the draft's one `perRegion`. We did not try it: every node works out the copysets for itself,
+so nodes of two builds would disagree on them, and the change must wait for the active format.

@@ -200,6 +200,7 @@ func (c *ruleListCmd) Run(ctx context.Context) error {
 
 type ruleRemoveCmd struct {
 	clusterFlags
+	survivalFlags
 	Prefix string `arg:"" help:"The rule's prefix, as larch rule list shows it."`
 }
 
@@ -210,6 +211,7 @@ func (c *ruleRemoveCmd) Run(ctx context.Context) error {
 	}
 	cluster := c.admin()
 	defer cluster.Close()
+	cluster.MayLessenSurvival = c.SurviveLess
 	removed, err := cluster.RemoveRule(ctx, prefix)
 	if err != nil {
 		return err

@@ -699,6 +699,9 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
 - [A repair made a node without a region a voter](repair-votes-without-region.md)
+- [The wait passed while ranges had no copy in the second region](wait-passes-with-one-region.md)
+- [The admin client judged a removal by a part of the fleet](client-judges-part-of-fleet.md)
+- [The survival of a zone was one flag for the whole fleet](zone-survival-was-one-flag.md)
 - [A rule for one store moved other stores into one region](rule-takes-neighbours-along.md)
 - [Keys that no rule matched lay in the range of a confined store](unwritten-keys-stay-confined.md)
 - [After two regions were lost, each range kept one copy](recovered-ranges-keep-one-copy.md)

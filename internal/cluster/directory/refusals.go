@@ -97,8 +97,25 @@ func checkLoss(before, after *Fleet) error {
 		return errors.New("one region would have most of some ranges' replicas, so its loss would stop them")
 	case old.SurvivesZone && !next.SurvivesZone:
 		return errors.New("one zone would have most of some ranges' replicas, so its loss would stop them")
-	case before.Replicas > 1 && len(was.regions) == 2 && len(would.regions) == 1:
+	case old.OutlastsRegion && !next.OutlastsRegion:
 		return errors.New("one region would have all replicas, so none would outlast its loss")
+	}
+	return checkZoneLoss(was, would)
+}
+
+// checkZoneLoss names some keys under a rule that survive the loss of a zone in one fleet, and not in another.
+func checkZoneLoss(was, would *Survivability) error {
+	if would.spread.SurvivesZone {
+		return nil // no rule asks for less
+	}
+	before, after := was.fleet.Rules, would.fleet.Rules
+	for _, rules := range []keyrules.Set{before, after} {
+		for prefix := range rules.Placements() {
+			if was.Demand(before.At(prefix).Placement).SurvivesZone && !would.Demand(after.At(prefix).Placement).SurvivesZone {
+				return fmt.Errorf("one zone would have most of the replicas of some keys under %q, "+
+					"so its loss would stop them", prefix)
+			}
+		}
 	}
 	return nil
 }

@@ -141,6 +141,11 @@ func (f *Fleet) CheckRuleChange(next keyrules.Set, prefix string) error {
 	if why := staying.Survivability().checkMajorityAtHome(set.Placement); why != nil {
 		return fmt.Errorf("%w; first add nodes there, or %w", why, ErrSurvivesLess)
 	}
+	changed := *staying
+	changed.Rules = next
+	if why := checkZoneLoss(staying.Survivability(), changed.Survivability()); why != nil {
+		return fmt.Errorf("%w; first add nodes in another zone, or %w", why, ErrSurvivesLess)
+	}
 	return nil
 }
 

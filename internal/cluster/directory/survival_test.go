@@ -119,6 +119,7 @@ func TestAChangeThatWouldEndASurvivalIsRefused(t *testing.T) {
 	inWest := keyrules.Rule{Prefix: "b/", Placement: keyrules.Placement{Home: []string{"w"}}}
 	leave := func(f *Fleet) error { return f.CheckLeaving(1) }
 	grow := func(f *Fleet) error { return f.CheckReplicas(5) }
+	removeEast := func(f *Fleet) error { return f.CheckRuleChange(keyrules.NewSet(), inEast.Prefix) }
 	setWest := func(f *Fleet) error { return f.CheckRuleChange(keyrules.NewSet(inWest), inWest.Prefix) }
 	for _, c := range []struct {
 		replicas int
@@ -141,6 +142,12 @@ func TestAChangeThatWouldEndASurvivalIsRefused(t *testing.T) {
 		{3, "e/a e/b e/c e/d c/a c/b- w", nil, grow, "one region would have most"},
 		{3, "e/a e/b w/a w/b w/c", []keyrules.Rule{inEast}, grow, "could no longer have most"},
 		{3, "e/a e/b e/c w/a w/b", []keyrules.Rule{inEast}, grow, ""},
+		{3, "e/b e/a e/a w/a w/a", []keyrules.Rule{inEast}, leave, `some keys under "a/"`},
+		{3, "e/a e/a e/b w/a w/a", []keyrules.Rule{inEast}, leave, ""},
+		{3, "e/b e/a e/a w/a w/a", []keyrules.Rule{inWest}, leave, ""},
+		{3, "e/a e/b w/a w/a", []keyrules.Rule{inEast}, removeEast, `some keys under "a/"`},
+		{3, "e/a e/b w/a w/a", []keyrules.Rule{{Prefix: "b/", Placement: inEast.Placement}}, setWest, `some keys under "b/"`},
+		{3, "e/a e/b w/a w/a", nil, setWest, ""},
 		{3, "e e w", nil, setWest, "needs 2 active nodes"},
 	} {
 		f := marked(c.replicas, c.places)

@@ -81,7 +81,9 @@ func (v *View) Misplacement(r *Range) error {
 		return err
 	}
 	d, voters := v.demandOf(r.Descriptor), r.StayingVoters()
-	if len(voters) > maxReplicas || !d.allows(voters) || d.Binding().Check(voters) != nil {
+	ofRegions := d.Binding()
+	ofRegions.OutlastsRegion = d.OutlastsRegion
+	if len(voters) > maxReplicas || !d.allows(voters) || ofRegions.Check(voters) != nil {
 		return errMisplaced
 	}
 	for _, id := range voters {

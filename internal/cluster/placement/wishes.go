@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 )
 
 // A wish is the fewest replicas that a range wants in each of its home regions.
@@ -13,15 +14,10 @@ type wish map[string]int
 // grantingSets is how many of a node's sets should grant each wish, so that such ranges can be evened out.
 const grantingSets = 3
 
-// wishFor gives each home in turn as many of a set's places as one region may have.
+// wishFor returns the wish of a range that has these homes.
 func (d *draft) wishFor(homes []string) wish {
-	w, left := wish{}, d.size
-	for _, home := range homes {
-		if places := min(d.countIn(d.pool, home), d.perRegion, left); places > 0 {
-			w[home], left = places, left-places
-		}
-	}
-	return w
+	nodesIn := func(region string) int { return d.countIn(d.pool, region) }
+	return directory.PlacesAtHome(homes, nodesIn, d.perRegion, d.size)
 }
 
 func (d *draft) addWish(w wish) {

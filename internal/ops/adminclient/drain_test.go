@@ -2,6 +2,7 @@ package adminclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchkv/larch/internal/base/keyrules"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
@@ -81,5 +84,45 @@ func TestANodeOfALostRegionIsNotDrainedUntilAnotherCanTakeItsPlace(t *testing.T)
 		if why := r.fleet().CheckLeaving(1); why != nil {
 			t.Errorf("a node of the east cannot be drained: %s", why)
 		}
+	}
+}
+
+func TestADrainIsJudgedByTheWholeFleetAndByWhoIsUp(t *testing.T) {
+	rules := keyrules.NewSet(keyrules.Rule{Prefix: "store/", Placement: keyrules.Placement{Home: []string{"e"}}})
+	for _, c := range []struct{ places, down, why string }{
+		{places: "e/b e/a c/a w/a /c"},
+		{places: "e/a e/b e/c w/a w/b w/c"},
+		{places: "e/a e/b e/c w/a w/b w/c", down: "n2", why: "could no longer have most"},
+	} {
+		dir := &adminpb.DirectoryReply{Cluster: 1, Replicas: 3}
+		for i, place := range strings.Fields(c.places) {
+			n := &adminpb.Node{Id: uint32(i + 1), Addr: fmt.Sprint("n", i+1), State: "active"}
+			n.Region, n.Zone, _ = strings.Cut(place, "/")
+			dir.Nodes = append(dir.Nodes, n)
+		}
+		rest := &adminpb.DirectoryReply{
+			Rules: []byte(rules.Encode()), Copysets: adminpb.EncodeCopysets([][]keyspace.NodeID{{1, 3, 4}, {2, 3, 4}}),
+		}
+		answer := func(_ context.Context, method string, request, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker,
+			_ ...grpc.CallOption,
+		) error {
+			if c.down != "" && strings.HasSuffix(conn.Target(), c.down) {
+				return errors.New("down")
+			}
+			if method == adminpb.Admin_Directory_FullMethodName {
+				if proto.Merge(reply.(proto.Message), dir); request.(*adminpb.DirectoryRequest).WithRules {
+					proto.Merge(reply.(proto.Message), rest)
+				}
+			}
+			return nil
+		}
+		synctest.Test(t, func(t *testing.T) {
+			client := New([]string{"n1"}, grpc.WithUnaryInterceptor(answer))
+			defer client.Close()
+			err := client.Drain(t.Context(), 1, func(DrainProgress) {})
+			if (err == nil) != (c.why == "") || !strings.Contains(fmt.Sprint(err), c.why) {
+				t.Errorf("the first of %s, with %q down: got %v, want %q", c.places, c.down, err, c.why)
+			}
+		})
 	}
 }

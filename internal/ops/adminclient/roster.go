@@ -29,6 +29,10 @@ type roster struct {
 	window  time.Duration
 	nodes   map[uint32]*adminpb.Node
 	removed []uint32
+	// encodedRules and copysets are the rest of the fleet, from the same copy of the directory as the nodes.
+	encodedRules []byte
+	copysets     []*adminpb.Copyset
+
 	present map[uint32]*adminpb.Summary
 	absent  map[uint32]error
 	ahead   uint32 // the node whose copy of the directory this is, if not a seed's
@@ -38,7 +42,7 @@ type roster struct {
 
 // fetchRoster begins with the first seed to answer. That may be cut off or behind, so it goes by whichever of its nodes knows most.
 func (c *Client) fetchRoster(ctx context.Context, timeout time.Duration) (*roster, error) {
-	dir, err := callAny(ctx, c, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+	dir, err := callAny(ctx, c, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{WithRules: true})
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +128,7 @@ func (r *roster) dropStrays(seed *adminpb.DirectoryReply) {
 
 // catchUp takes another node's list of nodes, if it gives one, and calls those that are new or have moved.
 func (r *roster) catchUp(ctx context.Context, ahead uint32, timeout time.Duration) {
-	dir, err := ask(ctx, r, ahead, timeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+	dir, err := ask(ctx, r, ahead, timeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{WithRules: true})
 	if err != nil {
 		return
 	}
@@ -141,7 +145,7 @@ func (r *roster) catchUp(ctx context.Context, ahead uint32, timeout time.Duratio
 			delete(r.absent, id)
 		}
 	}
-	r.wanted, r.window = later.wanted, later.window
+	r.wanted, r.window, r.encodedRules, r.copysets = later.wanted, later.window, later.encodedRules, later.copysets
 	if r.nodes = nodes; r.present[ahead] != nil { // it may know of its own removal
 		r.ahead = ahead
 	}
@@ -152,7 +156,7 @@ func (c *Client) newRoster(dir *adminpb.DirectoryReply) *roster {
 	r := &roster{
 		client: c, cluster: dir.Cluster, wanted: int(dir.Replicas), window: time.Duration(dir.IdWindowNs),
 		nodes: map[uint32]*adminpb.Node{}, present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{},
-		removed: dir.RemovedIds,
+		removed: dir.RemovedIds, encodedRules: dir.Rules, copysets: dir.Copysets,
 	}
 	for _, n := range dir.Nodes {
 		r.nodes[n.Id] = n

@@ -1190,6 +1190,7 @@ type DirectoryReply struct {
 	Next          *Place                 `protobuf:"bytes,11,opt,name=next,proto3" json:"next,omitempty"`
 	Rules         []byte                 `protobuf:"bytes,60,opt,name=rules,proto3" json:"rules,omitempty"`                                    // in package keyrules's encoding
 	RulesVersion  int64                  `protobuf:"varint,61,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"` // changes whenever the rules do; zero if there has never been one
+	Copysets      []*Copyset             `protobuf:"bytes,62,rep,name=copysets,proto3" json:"copysets,omitempty"`                              // with the rules, so that a client can judge the whole fleet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,6 +1316,57 @@ func (x *DirectoryReply) GetRulesVersion() int64 {
 	return 0
 }
 
+func (x *DirectoryReply) GetCopysets() []*Copyset {
+	if x != nil {
+		return x.Copysets
+	}
+	return nil
+}
+
+type Copyset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copyset) Reset() {
+	*x = Copyset{}
+	mi := &file_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copyset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copyset) ProtoMessage() {}
+
+func (x *Copyset) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copyset.ProtoReflect.Descriptor instead.
+func (*Copyset) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Copyset) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1329,7 +1381,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1393,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1406,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1414,7 +1466,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1478,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1491,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Range) GetId() uint64 {
@@ -1504,7 +1556,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1568,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1581,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1576,7 +1628,7 @@ type SummaryRequest struct {
 
 func (x *SummaryRequest) Reset() {
 	*x = SummaryRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1640,7 @@ func (x *SummaryRequest) String() string {
 func (*SummaryRequest) ProtoMessage() {}
 
 func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1653,7 @@ func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryRequest.ProtoReflect.Descriptor instead.
 func (*SummaryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SummaryRequest) GetFrom() *Place {
@@ -1646,7 +1698,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1710,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1723,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Summary) GetResp() string {
@@ -1876,7 +1928,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1940,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1953,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *History) GetBytes() int64 {
@@ -1947,7 +1999,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2011,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2024,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Build) GetName() string {
@@ -2026,7 +2078,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2090,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2103,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FinalizeRequest) GetVersion() uint32 {
@@ -2072,7 +2124,7 @@ type IDForecast struct {
 
 func (x *IDForecast) Reset() {
 	*x = IDForecast{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2136,7 @@ func (x *IDForecast) String() string {
 func (*IDForecast) ProtoMessage() {}
 
 func (x *IDForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2149,7 @@ func (x *IDForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDForecast.ProtoReflect.Descriptor instead.
 func (*IDForecast) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IDForecast) GetFullInNs() int64 {
@@ -2126,7 +2178,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2190,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2203,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Problem) GetWhy() string {
@@ -2189,7 +2241,7 @@ type ReplicaFilter struct {
 
 func (x *ReplicaFilter) Reset() {
 	*x = ReplicaFilter{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2253,7 @@ func (x *ReplicaFilter) String() string {
 func (*ReplicaFilter) ProtoMessage() {}
 
 func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2266,7 @@ func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFilter.ProtoReflect.Descriptor instead.
 func (*ReplicaFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaFilter) GetAll() bool {
@@ -2262,7 +2314,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2326,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2339,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplicaList) GetReplicas() []*Replica {
@@ -2332,7 +2384,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2396,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2409,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Replica) GetRange() *Range {
@@ -2516,7 +2568,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2580,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2593,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TrafficReport) GetRefused() float32 {
@@ -2597,7 +2649,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2661,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2674,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -2658,7 +2710,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2722,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2735,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Bucket) GetStage() string {
@@ -2717,7 +2769,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2781,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2794,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SplitRequest) GetKeys() [][]byte {
@@ -2769,7 +2821,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2833,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2846,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SplitReply) GetErrors() []string {
@@ -2823,7 +2875,7 @@ type CartAuditRequest struct {
 
 func (x *CartAuditRequest) Reset() {
 	*x = CartAuditRequest{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2887,7 @@ func (x *CartAuditRequest) String() string {
 func (*CartAuditRequest) ProtoMessage() {}
 
 func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2900,7 @@ func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditRequest.ProtoReflect.Descriptor instead.
 func (*CartAuditRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CartAuditRequest) GetStart() []byte {
@@ -2893,7 +2945,7 @@ type CartAuditReply struct {
 
 func (x *CartAuditReply) Reset() {
 	*x = CartAuditReply{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +2957,7 @@ func (x *CartAuditReply) String() string {
 func (*CartAuditReply) ProtoMessage() {}
 
 func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +2970,7 @@ func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditReply.ProtoReflect.Descriptor instead.
 func (*CartAuditReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CartAuditReply) GetLines() int64 {
@@ -2972,7 +3024,7 @@ type FinishRecoveryRequest struct {
 
 func (x *FinishRecoveryRequest) Reset() {
 	*x = FinishRecoveryRequest{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3036,7 @@ func (x *FinishRecoveryRequest) String() string {
 func (*FinishRecoveryRequest) ProtoMessage() {}
 
 func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3049,7 @@ func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*FinishRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FinishRecoveryRequest) GetLineage() uint64 {
@@ -3017,7 +3069,7 @@ type MendReport struct {
 
 func (x *MendReport) Reset() {
 	*x = MendReport{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3081,7 @@ func (x *MendReport) String() string {
 func (*MendReport) ProtoMessage() {}
 
 func (x *MendReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3094,7 @@ func (x *MendReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendReport.ProtoReflect.Descriptor instead.
 func (*MendReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MendReport) GetUnfinished() bool {
@@ -3068,7 +3120,7 @@ type CartMendRequest struct {
 
 func (x *CartMendRequest) Reset() {
 	*x = CartMendRequest{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3080,7 +3132,7 @@ func (x *CartMendRequest) String() string {
 func (*CartMendRequest) ProtoMessage() {}
 
 func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3093,7 +3145,7 @@ func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartMendRequest.ProtoReflect.Descriptor instead.
 func (*CartMendRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CartMendRequest) GetDifferences() []*CartDifference {
@@ -3119,7 +3171,7 @@ type CartDifference struct {
 
 func (x *CartDifference) Reset() {
 	*x = CartDifference{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3183,7 @@ func (x *CartDifference) String() string {
 func (*CartDifference) ProtoMessage() {}
 
 func (x *CartDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3196,7 @@ func (x *CartDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
 func (*CartDifference) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CartDifference) GetCart() []byte {
@@ -3205,7 +3257,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3269,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3282,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -3249,7 +3301,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3313,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3326,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -3298,7 +3350,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3362,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3375,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Verdict) GetError() string {
@@ -3380,7 +3432,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3444,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3457,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Part) GetWhole() uint64 {
@@ -3439,7 +3491,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3503,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3516,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReportRequest) GetInParts() bool {
@@ -3493,7 +3545,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3557,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3570,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RecoveryReport) GetReport() []byte {
@@ -3560,7 +3612,7 @@ type RecoveryOrder struct {
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3624,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3637,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RecoveryOrder) GetOrder() []byte {
@@ -3621,7 +3673,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3685,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3698,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -3686,7 +3738,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3750,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3763,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -3730,7 +3782,7 @@ type SettingFilter struct {
 
 func (x *SettingFilter) Reset() {
 	*x = SettingFilter{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3794,7 @@ func (x *SettingFilter) String() string {
 func (*SettingFilter) ProtoMessage() {}
 
 func (x *SettingFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3807,7 @@ func (x *SettingFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
 func (*SettingFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SettingFilter) GetName() string {
@@ -3774,7 +3826,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3838,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3851,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -3823,7 +3875,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3887,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3900,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Setting) GetName() string {
@@ -3898,7 +3950,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +3962,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +3975,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SettingChange) GetName() string {
@@ -3969,7 +4021,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4033,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4046,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{55}
+	return file_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RuleChange) GetPrefix() []byte {
@@ -4055,7 +4107,7 @@ type RuleChangeReply struct {
 
 func (x *RuleChangeReply) Reset() {
 	*x = RuleChangeReply{}
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4067,7 +4119,7 @@ func (x *RuleChangeReply) String() string {
 func (*RuleChangeReply) ProtoMessage() {}
 
 func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[56]
+	mi := &file_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4080,7 +4132,7 @@ func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChangeReply.ProtoReflect.Descriptor instead.
 func (*RuleChangeReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{56}
+	return file_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RuleChangeReply) GetOvertaken() bool {
@@ -4101,7 +4153,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4165,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[57]
+	mi := &file_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4178,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{57}
+	return file_admin_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -4161,7 +4213,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[58]
+	mi := &file_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4225,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[58]
+	mi := &file_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4238,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{58}
+	return file_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Token) GetName() string {
@@ -4223,7 +4275,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[59]
+	mi := &file_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4287,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[59]
+	mi := &file_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4300,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{59}
+	return file_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -4303,7 +4355,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[60]
+	mi := &file_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4367,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[60]
+	mi := &file_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4380,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{60}
+	return file_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -4485,7 +4537,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04from\x18\n" +
 	" \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\x12\x1d\n" +
 	"\n" +
-	"with_rules\x18< \x01(\bR\twithRules\"\xbe\x03\n" +
+	"with_rules\x18< \x01(\bR\twithRules\"\xf3\x03\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -4502,8 +4554,11 @@ const file_admin_proto_rawDesc = "" +
 	" \x01(\bR\ahasGaps\x12)\n" +
 	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x12\x14\n" +
 	"\x05rules\x18< \x01(\fR\x05rules\x12#\n" +
-	"\rrules_version\x18= \x01(\x03R\frulesVersionJ\x04\b\t\x10\n" +
-	"\"\x8e\x01\n" +
+	"\rrules_version\x18= \x01(\x03R\frulesVersion\x123\n" +
+	"\bcopysets\x18> \x03(\v2\x17.larch.admin.v1.CopysetR\bcopysetsJ\x04\b\t\x10\n" +
+	"\"\x1f\n" +
+	"\aCopyset\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x8e\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
@@ -4827,7 +4882,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),           // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),             // 1: larch.admin.v1.LoanReply
@@ -4847,163 +4902,165 @@ var file_admin_proto_goTypes = []any{
 	(*Place)(nil),                 // 15: larch.admin.v1.Place
 	(*DirectoryRequest)(nil),      // 16: larch.admin.v1.DirectoryRequest
 	(*DirectoryReply)(nil),        // 17: larch.admin.v1.DirectoryReply
-	(*Node)(nil),                  // 18: larch.admin.v1.Node
-	(*Range)(nil),                 // 19: larch.admin.v1.Range
-	(*Member)(nil),                // 20: larch.admin.v1.Member
-	(*SummaryRequest)(nil),        // 21: larch.admin.v1.SummaryRequest
-	(*Summary)(nil),               // 22: larch.admin.v1.Summary
-	(*History)(nil),               // 23: larch.admin.v1.History
-	(*Build)(nil),                 // 24: larch.admin.v1.Build
-	(*FinalizeRequest)(nil),       // 25: larch.admin.v1.FinalizeRequest
-	(*IDForecast)(nil),            // 26: larch.admin.v1.IDForecast
-	(*Problem)(nil),               // 27: larch.admin.v1.Problem
-	(*ReplicaFilter)(nil),         // 28: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),           // 29: larch.admin.v1.ReplicaList
-	(*Replica)(nil),               // 30: larch.admin.v1.Replica
-	(*TrafficReport)(nil),         // 31: larch.admin.v1.TrafficReport
-	(*HotKey)(nil),                // 32: larch.admin.v1.HotKey
-	(*Bucket)(nil),                // 33: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),          // 34: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),            // 35: larch.admin.v1.SplitReply
-	(*CartAuditRequest)(nil),      // 36: larch.admin.v1.CartAuditRequest
-	(*CartAuditReply)(nil),        // 37: larch.admin.v1.CartAuditReply
-	(*FinishRecoveryRequest)(nil), // 38: larch.admin.v1.FinishRecoveryRequest
-	(*MendReport)(nil),            // 39: larch.admin.v1.MendReport
-	(*CartMendRequest)(nil),       // 40: larch.admin.v1.CartMendRequest
-	(*CartDifference)(nil),        // 41: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),         // 42: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),           // 43: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),               // 44: larch.admin.v1.Verdict
-	(*Part)(nil),                  // 45: larch.admin.v1.Part
-	(*ReportRequest)(nil),         // 46: larch.admin.v1.ReportRequest
-	(*RecoveryReport)(nil),        // 47: larch.admin.v1.RecoveryReport
-	(*RecoveryOrder)(nil),         // 48: larch.admin.v1.RecoveryOrder
-	(*NodeStateRequest)(nil),      // 49: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),        // 50: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),         // 51: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),           // 52: larch.admin.v1.SettingList
-	(*Setting)(nil),               // 53: larch.admin.v1.Setting
-	(*SettingChange)(nil),         // 54: larch.admin.v1.SettingChange
-	(*RuleChange)(nil),            // 55: larch.admin.v1.RuleChange
-	(*RuleChangeReply)(nil),       // 56: larch.admin.v1.RuleChangeReply
-	(*TokenList)(nil),             // 57: larch.admin.v1.TokenList
-	(*Token)(nil),                 // 58: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),       // 59: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),         // 60: larch.admin.v1.PutTokenReply
-	nil,                           // 61: larch.admin.v1.Verdict.SumsEntry
-	nil,                           // 62: larch.admin.v1.TokenList.HeardEntry
-	nil,                           // 63: larch.admin.v1.PutTokenReply.RemovedAtEntry
-	nil,                           // 64: larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	(*Copyset)(nil),               // 18: larch.admin.v1.Copyset
+	(*Node)(nil),                  // 19: larch.admin.v1.Node
+	(*Range)(nil),                 // 20: larch.admin.v1.Range
+	(*Member)(nil),                // 21: larch.admin.v1.Member
+	(*SummaryRequest)(nil),        // 22: larch.admin.v1.SummaryRequest
+	(*Summary)(nil),               // 23: larch.admin.v1.Summary
+	(*History)(nil),               // 24: larch.admin.v1.History
+	(*Build)(nil),                 // 25: larch.admin.v1.Build
+	(*FinalizeRequest)(nil),       // 26: larch.admin.v1.FinalizeRequest
+	(*IDForecast)(nil),            // 27: larch.admin.v1.IDForecast
+	(*Problem)(nil),               // 28: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),         // 29: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),           // 30: larch.admin.v1.ReplicaList
+	(*Replica)(nil),               // 31: larch.admin.v1.Replica
+	(*TrafficReport)(nil),         // 32: larch.admin.v1.TrafficReport
+	(*HotKey)(nil),                // 33: larch.admin.v1.HotKey
+	(*Bucket)(nil),                // 34: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),          // 35: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),            // 36: larch.admin.v1.SplitReply
+	(*CartAuditRequest)(nil),      // 37: larch.admin.v1.CartAuditRequest
+	(*CartAuditReply)(nil),        // 38: larch.admin.v1.CartAuditReply
+	(*FinishRecoveryRequest)(nil), // 39: larch.admin.v1.FinishRecoveryRequest
+	(*MendReport)(nil),            // 40: larch.admin.v1.MendReport
+	(*CartMendRequest)(nil),       // 41: larch.admin.v1.CartMendRequest
+	(*CartDifference)(nil),        // 42: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),         // 43: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),           // 44: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),               // 45: larch.admin.v1.Verdict
+	(*Part)(nil),                  // 46: larch.admin.v1.Part
+	(*ReportRequest)(nil),         // 47: larch.admin.v1.ReportRequest
+	(*RecoveryReport)(nil),        // 48: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),         // 49: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil),      // 50: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),        // 51: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),         // 52: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),           // 53: larch.admin.v1.SettingList
+	(*Setting)(nil),               // 54: larch.admin.v1.Setting
+	(*SettingChange)(nil),         // 55: larch.admin.v1.SettingChange
+	(*RuleChange)(nil),            // 56: larch.admin.v1.RuleChange
+	(*RuleChangeReply)(nil),       // 57: larch.admin.v1.RuleChangeReply
+	(*TokenList)(nil),             // 58: larch.admin.v1.TokenList
+	(*Token)(nil),                 // 59: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),       // 60: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),         // 61: larch.admin.v1.PutTokenReply
+	nil,                           // 62: larch.admin.v1.Verdict.SumsEntry
+	nil,                           // 63: larch.admin.v1.TokenList.HeardEntry
+	nil,                           // 64: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	nil,                           // 65: larch.admin.v1.PutTokenReply.StrayMachinesEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
 	15, // 1: larch.admin.v1.DirectoryRequest.from:type_name -> larch.admin.v1.Place
-	18, // 2: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
-	19, // 3: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
+	19, // 2: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
+	20, // 3: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
 	15, // 4: larch.admin.v1.DirectoryReply.next:type_name -> larch.admin.v1.Place
-	20, // 5: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
-	15, // 6: larch.admin.v1.SummaryRequest.from:type_name -> larch.admin.v1.Place
-	19, // 7: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	27, // 8: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	26, // 9: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
-	24, // 10: larch.admin.v1.Summary.build:type_name -> larch.admin.v1.Build
-	15, // 11: larch.admin.v1.Summary.next:type_name -> larch.admin.v1.Place
-	23, // 12: larch.admin.v1.Summary.history:type_name -> larch.admin.v1.History
-	19, // 13: larch.admin.v1.Summary.rearranging_ranges:type_name -> larch.admin.v1.Range
-	15, // 14: larch.admin.v1.ReplicaFilter.from:type_name -> larch.admin.v1.Place
-	30, // 15: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	15, // 16: larch.admin.v1.ReplicaList.next:type_name -> larch.admin.v1.Place
-	19, // 17: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	32, // 18: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	33, // 19: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	41, // 20: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
-	36, // 21: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	41, // 22: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
-	41, // 23: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
-	41, // 24: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
-	44, // 25: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	19, // 26: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	61, // 27: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	45, // 28: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
-	45, // 29: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
-	45, // 30: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
-	53, // 31: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	58, // 32: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	62, // 33: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	18, // 34: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	63, // 35: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	64, // 36: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
-	2,  // 37: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	12, // 38: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	13, // 39: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	16, // 40: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	21, // 41: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
-	28, // 42: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 43: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	34, // 44: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	34, // 45: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	42, // 46: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	36, // 47: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	40, // 48: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	38, // 49: larch.admin.v1.Admin.FinishRecovery:input_type -> larch.admin.v1.FinishRecoveryRequest
-	2,  // 50: larch.admin.v1.Admin.ReportMend:input_type -> larch.admin.v1.Empty
-	46, // 51: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
-	48, // 52: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	48, // 53: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 54: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 55: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 56: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 57: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 58: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 59: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	49, // 60: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	51, // 61: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	54, // 62: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	55, // 63: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
-	2,  // 64: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
-	25, // 65: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 66: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	59, // 67: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 68: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 69: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 70: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 71: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 72: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	17, // 73: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	22, // 74: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	29, // 75: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	31, // 76: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	35, // 77: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	35, // 78: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	43, // 79: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	37, // 80: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 81: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	2,  // 82: larch.admin.v1.Admin.FinishRecovery:output_type -> larch.admin.v1.Empty
-	39, // 83: larch.admin.v1.Admin.ReportMend:output_type -> larch.admin.v1.MendReport
-	47, // 84: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 85: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 86: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 87: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 88: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 89: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 90: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 91: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 92: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	50, // 93: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	52, // 94: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	53, // 95: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	56, // 96: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
-	2,  // 97: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
-	2,  // 98: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	57, // 99: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	60, // 100: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 101: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 102: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	70, // [70:103] is the sub-list for method output_type
-	37, // [37:70] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	18, // 5: larch.admin.v1.DirectoryReply.copysets:type_name -> larch.admin.v1.Copyset
+	21, // 6: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
+	15, // 7: larch.admin.v1.SummaryRequest.from:type_name -> larch.admin.v1.Place
+	20, // 8: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
+	28, // 9: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	27, // 10: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
+	25, // 11: larch.admin.v1.Summary.build:type_name -> larch.admin.v1.Build
+	15, // 12: larch.admin.v1.Summary.next:type_name -> larch.admin.v1.Place
+	24, // 13: larch.admin.v1.Summary.history:type_name -> larch.admin.v1.History
+	20, // 14: larch.admin.v1.Summary.rearranging_ranges:type_name -> larch.admin.v1.Range
+	15, // 15: larch.admin.v1.ReplicaFilter.from:type_name -> larch.admin.v1.Place
+	31, // 16: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	15, // 17: larch.admin.v1.ReplicaList.next:type_name -> larch.admin.v1.Place
+	20, // 18: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	33, // 19: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	34, // 20: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	42, // 21: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	37, // 22: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	42, // 23: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
+	42, // 24: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
+	42, // 25: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	45, // 26: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	20, // 27: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	62, // 28: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	46, // 29: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
+	46, // 30: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
+	46, // 31: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
+	54, // 32: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	59, // 33: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	63, // 34: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	19, // 35: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	64, // 36: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	65, // 37: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	2,  // 38: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	12, // 39: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 40: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	16, // 41: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	22, // 42: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
+	29, // 43: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 44: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	35, // 45: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	35, // 46: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	43, // 47: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	37, // 48: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	41, // 49: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	39, // 50: larch.admin.v1.Admin.FinishRecovery:input_type -> larch.admin.v1.FinishRecoveryRequest
+	2,  // 51: larch.admin.v1.Admin.ReportMend:input_type -> larch.admin.v1.Empty
+	47, // 52: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
+	49, // 53: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	49, // 54: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 55: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 56: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 57: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 58: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 59: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 60: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	50, // 61: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	52, // 62: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	55, // 63: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	56, // 64: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
+	2,  // 65: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
+	26, // 66: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 67: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	60, // 68: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 69: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 70: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 71: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 72: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 73: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 74: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	23, // 75: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	30, // 76: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	32, // 77: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	36, // 78: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	36, // 79: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	44, // 80: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	38, // 81: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 82: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	2,  // 83: larch.admin.v1.Admin.FinishRecovery:output_type -> larch.admin.v1.Empty
+	40, // 84: larch.admin.v1.Admin.ReportMend:output_type -> larch.admin.v1.MendReport
+	48, // 85: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 86: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 87: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 88: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 89: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 90: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 91: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 92: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 93: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	51, // 94: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	53, // 95: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	54, // 96: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	57, // 97: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
+	2,  // 98: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
+	2,  // 99: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	58, // 100: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	61, // 101: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 102: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 103: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	71, // [71:104] is the sub-list for method output_type
+	38, // [38:71] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -5017,7 +5074,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   65,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -103,3 +103,26 @@ func DecodeBounds(r *Range) *keyspace.Descriptor {
 	span := keyspace.Span{Start: string(r.GetStart()), End: string(r.GetEnd())}
 	return &keyspace.Descriptor{ID: keyspace.RangeID(r.GetId()), Epoch: r.GetEpoch(), Span: span}
 }
+
+// EncodeCopysets returns copysets as a DirectoryReply has them.
+func EncodeCopysets(sets [][]keyspace.NodeID) []*Copyset {
+	encoded := make([]*Copyset, len(sets))
+	for i, set := range sets {
+		encoded[i] = &Copyset{}
+		for _, id := range set {
+			encoded[i].Nodes = append(encoded[i].Nodes, uint32(id))
+		}
+	}
+	return encoded
+}
+
+// DecodeCopysets undoes EncodeCopysets.
+func DecodeCopysets(encoded []*Copyset) [][]keyspace.NodeID {
+	sets := make([][]keyspace.NodeID, len(encoded))
+	for i, set := range encoded {
+		for _, id := range set.Nodes {
+			sets[i] = append(sets[i], keyspace.NodeID(id))
+		}
+	}
+	return sets
+}

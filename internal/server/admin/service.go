@@ -191,7 +191,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Ticks.Reading().Window)}
 	reply.Node, reply.Version = uint32(m.Node), m.Directory.Version()
 	if reply.RulesVersion = fleet.RulesVersion; request.WithRules {
-		reply.Rules = []byte(fleet.EncodedRules)
+		reply.Rules, reply.Copysets = []byte(fleet.EncodedRules), adminpb.EncodeCopysets(fleet.Copysets)
 	}
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
