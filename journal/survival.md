@@ -58,3 +58,5 @@ It also replaced any dead voter that was draining. Another trial showed that a z
 In two regions, copysets are spread over regions before zones. If one region has all its nodes in one zone, that zone can have a majority that another choice would have avoided. The demand then leaves zones out, unless a home keeps that region to a minority, and status has a warning.
 `TestCopysetsInTwoRegionsGiveNoZoneAMajorityIfOthersWouldNot` shows it. The cure is a limit for each region in place of the draft's one `perRegion`. We did not try it: every node works out the copysets for itself,
 so nodes of two builds would disagree on them, and the change must wait for the active format.
+
+A model ran eight random verbs on each of 5,000 fleets. No copyset fell short of its range's demand. But a few dozen accepted verbs ended a zone's survival that the copysets had given by chance, as was so in each case that we read.
