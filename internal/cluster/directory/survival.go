@@ -37,6 +37,10 @@ func (f *Fleet) Regions() Regions {
 	return regions
 }
 
+// Admit reports whether a node may be given a range. Once regions count, one without a region may not: it could stand
+// in any of them.
+func (r Regions) Admit(n Node) bool { return r == nil || n.Region != "" }
+
 // IsInACopyset reports whether a node is in a published copyset.
 func (f *Fleet) IsInACopyset(id keyspace.NodeID) bool {
 	return slices.ContainsFunc(f.Copysets, func(set Copyset) bool { return slices.Contains(set, id) })
@@ -136,6 +140,11 @@ func (f *Fleet) CheckRuleChange(next keyrules.Set, prefix string) error {
 	set, _ := next.Find(prefix)
 	if why := staying.Survivability().checkMajorityAtHome(set.Placement); why != nil {
 		return fmt.Errorf("%w; first add nodes there, or %w", why, ErrSurvivesLess)
+	}
+	changed := *staying
+	changed.Rules = next
+	if why := checkZoneLoss(staying.Survivability(), changed.Survivability()); why != nil {
+		return fmt.Errorf("%w; first add nodes in another zone, or %w", why, ErrSurvivesLess)
 	}
 	return nil
 }
