@@ -7,7 +7,7 @@
 **Cause.** The transfer's record, and the other key's note of it, were forgotten after the window. The survivor never had either.
 
 **What was tried.** [The ticks now stand still](tail-misleads-the-mend.md) while the directory's leader sees a range without its majority, which mends a recovery that only comes late.
-It does not see every such range. And here the range kept its majority throughout, so [nothing is left to find](../forks-and-the-mend.md#what-stays).
+It does not see every such range: it counts a node that it hears, even one that is back on an old folder and may not vote. And here the range kept its majority throughout, so [nothing is left to find](../forks-and-the-mend.md#what-stays).
 To stop the ticks for any absent replica would keep all ids for as long as a machine is dead. `larch recover` could at least say that its list is incomplete, and does not yet.
 
 **Test.** The scenario `known-issue-long-absent-survivor-halves-transfer` is expected to fail.

@@ -8,4 +8,6 @@
 
 **Fix.** From format 12, an old copy of a cart's command is only put off while the record owes its lines a write. The caller then gets `UNKNOWN`, or `STALE` once the record is settled.
 
-**Test.** `TestACartsCommandIsNotStaleWhileAnEarlierCopyIsBeingCarriedOut`.
+A second review had a window of 2 s, which a repeat outlasts while it waits for its cart. The port then called its refusal `STALE`. The router now ends such a command as `UNKNOWN`.
+
+**Tests.** `TestACartsCommandIsNotStaleWhileAnEarlierCopyIsBeingCarriedOut` and `TestACommandThatHasAwaitedItsCartForTheIDWindowIsInDoubt`.

@@ -20,5 +20,7 @@ So each port holds the reply to an old write in doubt for about a second, while 
 
 **What remains.** A Redis or gRPC caller that has sent copies to two nodes can get `STALE` from one that stood still for the window, while the other's copy is in doubt. That copy
 can still apply only if the ticks stood still too.
+They now do [whenever a range lacks its majority](tail-misleads-the-mend.md), so this is easier to meet than in 377cd68f: an independent review showed it in 3 runs of 3, with a window of 3 s.
+We kept the standstill, since the bug that it mends leaves half a transfer unlisted, and needs no paused node. A cure would have the port read the directory before it says `STALE`, and say `UNKNOWN` while the horizon has not passed the write's arrival. It is not built.
 
 **Tests.** `TestAnOldWriteIsNotStaleWhileACopyOfItMayYetApply`, `TestAWriteThatWasInDoubtThroughAPauseOfTheWindowGetsItsRangesWord`, and the story "unknown, then stale" of `TestAnErrorSpeaksForEveryAttempt`.

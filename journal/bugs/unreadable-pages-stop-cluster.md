@@ -16,6 +16,9 @@
 
 A node that waits over a read error opens its folder again every 30 s.
 
+At first a stopped replica was tried again only at a start. An independent review gave two nodes 15 s of `EIO`, and every range then stayed down until they were restarted by hand, where 377cd68f had served again after 1 s.
+So a node now reads such a replica's failed file every 5 s, and opens its folder anew once that works.
+
 | Not chosen | Why |
 |---|---|
 | Treat `EIO` in a run exactly as a bad checksum | A report that no range bears out condemns the whole store, so one passing error would cost a node all its replicas. |
@@ -23,6 +26,6 @@ A node that waits over a read error opens its folder again every 30 s.
 
 **Cost.** After one failed read of rows, the next start reads every range through.
 
-**Not covered.** A node still exits at each start if it cannot read one of the folder's small files, such as its label. A stopped replica is tried again only at a start.
+**Not covered.** A node still exits at each start if it cannot read one of the folder's small files, such as its label.
 
 **Tests.** `TestUnreadableRowsCostTheirReplicaUntilTheErrorPasses` and `TestAnUnreadableLogOrTableIsSetAsideOnlyOnceThatIsAllowed`.

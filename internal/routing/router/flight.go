@@ -573,7 +573,9 @@ func (r *Router) giveUp(w *work, f *Flight) {
 	if f.out {
 		f.abandon()
 	}
-	if f.inDoubt {
+	// A port calls the refusal of so old a write Stale, which is final. But its cart is still at work, perhaps on a copy.
+	mayYetApply := f.refusal.cause == command.Unsettled && f.call.Writes() && r.heldForWindow(w, f)
+	if f.inDoubt || mayYetApply {
 		f.refusal.status = command.Unknown
 	}
 	r.complete(w, f, f.refusal)

@@ -51,3 +51,15 @@ func TestACartThatHasBeenAcceptedIsAwaitedThroughAnOverload(t *testing.T) {
 	w.pass(time.Second)
 	release.want(t, command.Done)
 }
+
+func TestACommandThatHasAwaitedItsCartForTheIDWindowIsInDoubt(t *testing.T) {
+	for window, want := range map[time.Duration]command.Status{time.Second: command.Unknown, time.Hour: command.Unavailable} {
+		w := newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+			c.Fail(command.Unavailable, command.Unsettled)
+		})
+		w.ticks.Hear(w.ticks.Reading().WithWindow(window))
+		release := w.submit("cart", command.CartRelease)
+		w.pass(2 * router.DefaultTimeout)
+		release.want(t, want)
+	}
+}

@@ -168,6 +168,9 @@ func (c *Core) waitAsCopy() error {
 	return nil
 }
 
+// HasReadErrorPassed is the store's.
+func (c *Core) HasReadErrorPassed() bool { return c.store.HasReadErrorPassed() }
+
 // Waiting says why a member's folder takes no part in its cluster, or returns nil. It does not wait.
 func (c *Core) Waiting() error { return c.waiting }
 

@@ -134,6 +134,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew bool) err
 	var searching sync.WaitGroup
 	searching.Go(func() { n.search(ctx) })
 	searching.Go(func() { n.giveWay(ctx, end) })
+	searching.Go(func() { n.reopenOnceReadable(ctx, end) })
 	searching.Go(func() { n.reclaimAside(ctx) })
 	err = n.join(ctx)
 	if err != nil {

@@ -65,6 +65,18 @@ func Run(ctx context.Context, cfg Config) error {
 // errReadAgain ends a wait over a read error, which may have passed, while the cluster still needs this node's data.
 var errReadAgain = errors.New("the store is to be read again")
 
+// reopenOnceReadable runs until ctx ends. A replica that a read error has stopped is kept while no other node serves its
+// keys, and only a new opening of the folder starts it again. No disk says that it is well again, so this asks it.
+func (n *node) reopenOnceReadable(ctx context.Context, end func(cause error)) {
+	const period = 5 * time.Second
+	for sleep(ctx, period) {
+		if n.core.HasReadErrorPassed() {
+			n.cfg.Logger.Warn("opening the data folder again, since a file that could not be read now can be")
+			end(reopening{})
+		}
+	}
+}
+
 // awaitServedByOthers waits until every range has a leader without this node, which shows that
 // all that its corrupt store holds can be copied again. Whatever corrupted it may have
 // done the same to others, and then what is still readable here could be all that is left.

@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -38,6 +39,8 @@ type damage struct {
 	mu     sync.Mutex // held while damagedFile changes
 	report string     // what that file has
 	ranges map[keyspace.RangeID]bool
+	// unreadableFiles has the cause for each of those ranges whose damage may pass.
+	unreadableFiles map[keyspace.RangeID]string
 
 	salvaging bool // see statedb.Config.Salvage
 }
@@ -95,7 +98,7 @@ func (s *Store) salvage(cause error, mayPass bool) error {
 	}
 	// Damage seldom comes alone, and each page that was left for later would stop the node again.
 	s.cfg.Logger.Warn("reading every range, to find which are damaged", "ranges", len(s.Metas), "cause", cause)
-	found := map[keyspace.RangeID]bool{}
+	found, unreadableFiles := map[keyspace.RangeID]bool{}, map[keyspace.RangeID]string{}
 	for i := range s.Metas {
 		d := s.Metas[i].Range
 		switch isDamaged, err := s.State.Range(d.ID).FindDamage(&s.Metas[i]); {
@@ -103,6 +106,9 @@ func (s *Store) salvage(cause error, mayPass bool) error {
 			return explain(err)
 		case isDamaged:
 			found[d.ID] = true
+			if file := s.State.Range(d.ID).UnreadableFile(); file != "" && mayPass {
+				unreadableFiles[d.ID] = file
+			}
 		}
 	}
 	if len(found) == 0 && mayPass {
@@ -110,8 +116,25 @@ func (s *Store) salvage(cause error, mayPass bool) error {
 	} else if len(found) == 0 {
 		return cause
 	}
-	s.damage.ranges = found
+	s.damage.ranges, s.damage.unreadableFiles = found, unreadableFiles
 	return nil
+}
+
+// HasReadErrorPassed reports whether a file that has stopped a replica can now be read through. That replica may then
+// run again, once the folder has been opened anew. It waits for the disk.
+func (s *Store) HasReadErrorPassed() bool {
+	s.damage.mu.Lock()
+	paths := slices.Compact(slices.Sorted(maps.Values(s.damage.unreadableFiles)))
+	s.damage.mu.Unlock()
+	return slices.ContainsFunc(paths, func(path string) bool {
+		file, err := s.FS.Open(path)
+		if err != nil {
+			return false
+		}
+		defer file.Close()
+		_, err = io.Copy(io.Discard, file)
+		return err == nil
+	})
 }
 
 // openRecovered opens the state as a sound one, once its read errors have passed.
@@ -157,6 +180,7 @@ func (s *Store) NoteDiscarded(id keyspace.RangeID) error {
 	d := &s.damage
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	delete(d.unreadableFiles, id)
 	if delete(d.ranges, id); len(d.ranges) > 0 || !d.isConfined() {
 		return nil
 	}

@@ -22,6 +22,8 @@ type badSectorFS struct {
 	pattern string
 }
 
+func (fs badSectorFS) sound() vfs.FS { return fs.FS }
+
 type badSectorFile struct{ vfs.File }
 
 func (badSectorFile) Read([]byte) (int, error)          { return 0, syscall.EIO }
@@ -98,6 +100,10 @@ func TestUnreadableRowsCostTheirReplicaUntilTheErrorPasses(t *testing.T) {
 			}
 			if got := m.Damaged(); !slices.Equal(got, []keyspace.RangeID{keyspace.FirstRange}) {
 				t.Errorf("while the error lasts, the damaged ranges are %v", got)
+			}
+			hasPassedBefore := m.HasReadErrorPassed()
+			if m.FS = m.FS.(interface{ sound() vfs.FS }).sound(); hasPassedBefore || !m.HasReadErrorPassed() {
+				t.Errorf("that the error has passed is %v while it lasts, or false afterwards", hasPassedBefore)
 			}
 			must(t, m.restartUnable(""))
 			if len(m.Damaged()) > 0 || m.Identity().Store.Disk != before || m.mayExist(damagedFile) {

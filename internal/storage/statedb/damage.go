@@ -1,5 +1,7 @@
 package statedb
 
+import "github.com/larchkv/larch/internal/sys/pread"
+
 // FindDamage reads through a range, and says whether that met corruption. A damaged range is never compacted.
 // Nothing else may be using the store yet.
 func (r *Range) FindDamage(meta *Meta) (found bool, _ error) {
@@ -13,10 +15,14 @@ func (r *Range) FindDamage(meta *Meta) (found bool, _ error) {
 		_, err = view.Checksum(func() {})
 	}
 	if r.damaged = Corrupt(err); r.damaged {
+		r.unreadableFile = pread.UnreadableFile(err)
 		return true, nil
 	}
 	return false, err
 }
+
+// UnreadableFile returns the file whose read error has made the range damaged, or "".
+func (r *Range) UnreadableFile() string { return r.unreadableFile }
 
 // checkSizes finds a lost file, even if the view needs none of its pages.
 func (v *View) checkSizes() error {

@@ -31,6 +31,8 @@ type Range struct {
 	newIDBytes int64 // likewise, see NoteNewID
 
 	damaged bool // see FindDamage
+	// unreadableFile is the file whose read error has made it damaged, if any has.
+	unreadableFile string
 
 	publisher publisher
 	lookahead *Lookahead // that has run for some of its keys, or nil

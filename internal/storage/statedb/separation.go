@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
+	"github.com/larchkv/larch/internal/sys/pread"
 )
 
 // This file separates the journal's values from its keys, as WiscKey does. Pebble can give back the space of deleted
@@ -169,6 +170,7 @@ func (s *Store) loadSeparated() (map[string]layer, error) {
 	slices.SortStableFunc(pairs, func(a, b segmentPair) int { return cmp.Compare(a.segment, b.segment) })
 	g, layers := &s.segments, map[string]layer{}
 	var file bytes.Buffer
+	var unreadableFile string
 	for _, p := range pairs {
 		if len(g.all) == 0 || p.segment != g.lastNumber {
 			g.all, g.lastNumber = append(g.all, &segment{number: p.segment}), p.segment
@@ -176,8 +178,9 @@ func (s *Store) loadSeparated() (map[string]layer, error) {
 			if isSalvaged := s.cfg.Salvage && errors.Is(err, sortedrun.ErrDamaged); err != nil && !isSalvaged {
 				return nil, err
 			}
+			unreadableFile = pread.UnreadableFile(err)
 		}
-		if layers[p.key], err = s.adoptSeparated(p, file.Bytes()); err != nil {
+		if layers[p.key], err = s.adoptSeparated(p, file.Bytes(), unreadableFile); err != nil {
 			return nil, err
 		}
 	}
@@ -200,7 +203,7 @@ func (g *segments) readLast(into *bytes.Buffer) error {
 }
 
 // adoptSeparated verifies and counts a save of the newest segment, whose file has those bytes.
-func (s *Store) adoptSeparated(p segmentPair, file []byte) (layer, error) {
+func (s *Store) adoptSeparated(p segmentPair, file []byte, unreadableFile string) (layer, error) {
 	g, key := &s.segments, []byte(p.key)
 	tree, err := s.treeOf(rangeOfKey(key), treeOfJournalKey(key))
 	if err != nil {
@@ -210,7 +213,8 @@ func (s *Store) adoptSeparated(p segmentPair, file []byte) (layer, error) {
 		p.Run, _ = sortedrun.Parse(p.summary, buffers.Clone(file[p.offset:][:p.Bytes])) // it returns nil or no error
 	}
 	if p.Run == nil && s.cfg.Salvage {
-		p.Run, s.Range(rangeOfKey(key)).damaged = sortedrun.Lost(p.summary), true
+		r := s.Range(rangeOfKey(key))
+		p.Run, r.damaged, r.unreadableFile = sortedrun.Lost(p.summary), true, unreadableFile
 	} else if p.Run == nil {
 		return layer{}, fmt.Errorf("%w: a save in %s fails its checksums", sortedrun.ErrDamaged, g.path(p.segment))
 	}

@@ -15,8 +15,26 @@ var ErrUnreadable = errors.New("the disk cannot read a part")
 func Mark(path string, readErr error) error {
 	for _, errno := range [...]syscall.Errno{syscall.EIO, syscall.EBADMSG, syscall.EILSEQ, syscall.ENODATA} {
 		if errors.Is(readErr, errno) {
-			return fmt.Errorf("%w of %s: %w", ErrUnreadable, path, readErr)
+			return &unreadable{path, readErr}
 		}
 	}
 	return readErr
+}
+
+type unreadable struct {
+	path  string
+	cause error
+}
+
+func (u *unreadable) Error() string {
+	return fmt.Sprintf("%v of %s: %v", ErrUnreadable, u.path, u.cause)
+}
+func (u *unreadable) Unwrap() []error { return []error{ErrUnreadable, u.cause} }
+
+// UnreadableFile returns the path with which Mark has marked an error, or "" if it has not.
+func UnreadableFile(err error) string {
+	if u, ok := errors.AsType[*unreadable](err); ok {
+		return u.path
+	}
+	return ""
 }
