@@ -33,7 +33,7 @@ func (a *applier) answer(j job) error {
 	case call.Commands[0].Op == command.Holds:
 		page, err := a.machine.OpenHolds(call, j.began)
 		if page != nil {
-			g.readAside(read, page.Read)
+			g.listHolds(read, page)
 		}
 		if page != nil || err != nil {
 			return err
@@ -77,20 +77,23 @@ func (a *applier) answer(j job) error {
 
 // readAside has another worker finish a read that may take long, so that the range's writes need not wait for it.
 func (g *group) readAside(read readindex.Read, finish func(yield func()) error) {
+	g.host.pools.history.Submit(sched.Func(func() { g.finishRead(read, finish) }))
+}
+
+// finishRead runs on a history worker. It makes a read, and has it confirmed or refused.
+func (g *group) finishRead(read readindex.Read, finish func(yield func()) error) {
 	h := g.host
-	h.pools.history.Submit(sched.Func(func() {
-		if isChore(read.Call) {
-			defer h.chargeRead(h.cfg.Runtime.Now())
-		}
-		switch err := finish(sched.YieldSparingly(h.cfg.Runtime)); {
-		case h.failed(err):
-		case read.Call.Status != command.Done:
-			g.Refuse([]*command.Call{read.Call}, read.Call.Status)
-		default:
-			g.release(read.Call)
-			h.readIndex.Confirm([]readindex.Read{read})
-		}
-	}))
+	if isChore(read.Call) {
+		defer h.chargeRead(h.cfg.Runtime.Now())
+	}
+	switch err := finish(sched.YieldSparingly(h.cfg.Runtime)); {
+	case h.failed(err):
+	case read.Call.Status != command.Done:
+		g.Refuse([]*command.Call{read.Call}, read.Call.Status)
+	default:
+		g.release(read.Call)
+		h.readIndex.Confirm([]readindex.Read{read})
+	}
 }
 
 // awaitExpiry keeps a read until the next entries have been applied, or refuses it. A new

@@ -171,10 +171,11 @@ type Host struct {
 	env      apply.Env
 	excuses  excuses
 
-	pools  pools
-	wheel  *sched.Wheel
-	ranges *registry
-	route  atomic.Pointer[Route] // nil until SetRoute
+	pools    pools
+	listings listingQueue
+	wheel    *sched.Wheel
+	ranges   *registry
+	route    atomic.Pointer[Route] // nil until SetRoute
 
 	// On a call's way:
 	admission    *admission.Controller

@@ -140,3 +140,22 @@ func TestAPageOfHoldsIsOfTheMomentAtWhichItWasOpened(t *testing.T) {
 		t.Errorf("the holds are listed as %q", got)
 	}
 }
+
+func TestAPageOfHoldsThatIsAbandonedMidwayGivesNoAnswer(t *testing.T) {
+	n := oneStore(t)
+	n.run("k", add("more", 3000))
+	for i := range 3000 {
+		n.run(fmt.Sprint("cart", i), withLines(command.CartReserve, 1, "k", 1))
+	}
+	call := &command.Call{Request: n.request("k", command.Command{Op: command.Holds, N: 10})}
+	page, err := n.owner("k").OpenHolds(call, 0)
+	must(t, err)
+	yields := 0
+	must(t, page.Read(func() {
+		yields++
+		page.Abandon()
+	}))
+	if yields != 1 || call.Status != command.Unavailable || len(call.Results) != 0 {
+		t.Errorf("after %d yields, the listing ended %v with %+v", yields, call.Status, call.Results)
+	}
+}

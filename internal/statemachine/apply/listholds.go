@@ -33,8 +33,9 @@ type HoldsPage struct {
 	clock, runningClock time.Duration
 	skipping            statedb.Skipping
 
-	yield   func()
-	visited int // pairs
+	yield       func()
+	visited     int // pairs
+	isAbandoned bool
 }
 
 // OpenHolds begins a listing of holds that came at a local time. It returns a HoldsPage, which must be Read.
@@ -74,6 +75,13 @@ func (m *Machine) OpenHolds(call *command.Call, began time.Duration) (*HoldsPage
 	return l, nil
 }
 
+// ReadsAllCarts reports whether Read may have to look through every open cart of the range.
+func (l *HoldsPage) ReadsAllCarts() bool { return l.embeddedUnits > 0 }
+
+// Abandon has Read look through no more carts, and leave the call Unavailable if it has yet to find the key's.
+// It may be called before Read, or by Read's yield.
+func (l *HoldsPage) Abandon() { l.isAbandoned = true }
+
 // Read gives the call its Results, on any goroutine. It calls yield every so often.
 func (l *HoldsPage) Read(yield func()) error {
 	defer l.ids.Close()
@@ -81,7 +89,8 @@ func (l *HoldsPage) Read(yield func()) error {
 	defer l.records.Close()
 	l.yield = yield
 	if isWhole, err := l.findEmbedded(); !isWhole || err != nil {
-		l.call.Status = command.Unavailable // a restore has parted some record from the key, which will soon store its line
+		// Unless the page was abandoned, a restore has parted some record from the key, which will soon store its line.
+		l.call.Status = command.Unavailable
 		return err
 	}
 	c := &l.call.Commands[0]
@@ -107,7 +116,9 @@ func (l *HoldsPage) findEmbedded() (isWhole bool, _ error) {
 	var malformed error
 	var units int64
 	err := l.records.Scan(statedb.Carts.Bounds(l.span), func(name, value []byte) bool {
-		l.pace()
+		if l.pace(); l.isAbandoned {
+			return false
+		}
 		if !statedb.IsCartName(name) {
 			return true
 		}
