@@ -32,6 +32,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Carts that fall due in a crowd expire late](crowd-of-carts-expires-late.md)
+- [Ending an order with hundreds of part sales takes a node beyond `--memory`](long-order-overruns-memory.md)
 - [A node that fell back to its old machine made a majority with an excused one](fall-back-past-excuse.md)
 - [A fast crystal ended a long hold early](fast-oscillator-ends-hold.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](fork-at-own-address.md)
@@ -694,6 +695,8 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 - [A backup of 35 MiB could not be restored onto the disk that it came from](splits-multiply-restore.md)
 - [A restore took 90 times its data in memory](restore-overruns-memory.md)
+- [Abandoned carts expired ever later beside many idle ranges](steady-carts-expire-ever-later.md)
+- [A few listings of holds stopped the feed for over a minute](listing-holds-stalls-the-feed.md)
 - [One node that the operator's machine could not reach stopped every backup](one-dead-link-stops-backups.md)
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)

@@ -1,6 +1,7 @@
 package cartdriver
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -29,6 +30,7 @@ type docket struct {
 type docketItem struct {
 	due            time.Duration
 	keyFrom, keyTo uint32
+	recordBytes    int32
 	row, withdrawn bool
 }
 
@@ -39,6 +41,10 @@ func (k *docket) subject(item *docketItem) carts.Subject {
 	return carts.Subject{Key: k.keys[item.keyFrom:item.keyTo], Row: item.row}
 }
 
+func (k *docket) appointment(item *docketItem) carts.Appointment {
+	return carts.Appointment{Subject: k.subject(item), Due: item.due, RecordBytes: item.recordBytes}
+}
+
 // withdraw is told of a subject about which there is later news than the survey's.
 func (k *docket) withdraw(subject carts.Subject) {
 	if place, found := k.places[xxh3.HashString(subject.Key)]; found && k.subject(&k.items[place]) == subject {
@@ -46,12 +52,67 @@ func (k *docket) withdraw(subject carts.Subject) {
 	}
 }
 
-// fillDocket replaces a range's docket with as many of a survey's findings as fit.
+// fillDocket replaces a range's docket with as many of a survey's findings as fit in its share of memory.
+//
+// A docket that was filled while few ranges needed one may exceed today's share. It keeps the excess until all the
+// dockets together pass MaxBytes, so that dockets are seldom cut.
 func (d *Driver) fillDocket(led *ledRange, found []carts.Appointment) {
 	d.clearDocket(led)
 	found = slices.DeleteFunc(found, func(a carts.Appointment) bool { return led.appointments[a.Subject] != nil })
-	k := &led.docket
-	fitting, bytes := d.fitInDocket(found)
+	if len(found) == 0 {
+		return
+	}
+	shareBytes := d.docketShareBytes()
+	if d.setDocket(led, found, shareBytes); d.docketBytes <= d.cfg.MaxBytes {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(d.ranges)) {
+		if other := d.ranges[id]; other != led && other.docket.bytes > shareBytes {
+			d.cutDocket(other, shareBytes)
+		}
+	}
+}
+
+// docketShareBytes returns the memory that one more docket may take. Half of MaxBytes is shared evenly among the
+// dockets, and what a small one does not need goes to the others. A range with nothing due soon takes no share.
+func (d *Driver) docketShareBytes() int64 {
+	var sizes []int64
+	for _, led := range d.ranges {
+		if led.docket.bytes > 0 {
+			sizes = append(sizes, led.docket.bytes)
+		}
+	}
+	slices.Sort(sizes)
+	leftBytes, sharers := d.cfg.MaxBytes/2, int64(len(sizes)+1)
+	for _, bytes := range sizes {
+		if bytes >= leftBytes/sharers {
+			break
+		}
+		leftBytes, sharers = leftBytes-bytes, sharers-1
+	}
+	return max(leftBytes/sharers, 1)
+}
+
+// cutDocket keeps the earliest of a docket's remaining items, and leaves the others to a survey.
+func (d *Driver) cutDocket(led *ledRange, roomBytes int64) {
+	old := led.docket
+	var rest []carts.Appointment
+	for _, item := range old.items[old.next:] {
+		if !item.withdrawn {
+			rest = append(rest, old.appointment(&item))
+		}
+	}
+	d.clearDocket(led)
+	led.docket.leftOut = old.leftOut
+	d.setDocket(led, rest, roomBytes)
+}
+
+// setDocket gives an empty docket the first of some appointments, until they take roomBytes.
+func (d *Driver) setDocket(led *ledRange, found []carts.Appointment, roomBytes int64) {
+	k, fitting, bytes := &led.docket, 0, int64(0)
+	for ; fitting < len(found) && bytes < roomBytes; fitting++ {
+		bytes += docketItemBytes + int64(len(found[fitting].Key))
+	}
 	if fitting < len(found) {
 		k.leftOut = found[fitting].Due
 	}
@@ -61,22 +122,13 @@ func (d *Driver) fillDocket(led *ledRange, found []carts.Appointment) {
 	for i, a := range found[:fitting] {
 		from := uint32(keys.Len())
 		keys.WriteString(a.Key)
-		k.items[i] = docketItem{due: a.Due, keyFrom: from, keyTo: uint32(keys.Len()), row: a.Row}
+		k.items[i] = docketItem{
+			due: a.Due, keyFrom: from, keyTo: uint32(keys.Len()), recordBytes: a.RecordBytes, row: a.Row,
+		}
 		k.places[xxh3.HashString(a.Key)] = int32(i)
 	}
 	k.keys, k.bytes, d.docketBytes = keys.String(), bytes, d.docketBytes+bytes
 	d.scheduleDocket(led)
-}
-
-// fitInDocket returns how many of some findings there is memory for, and how much they take. Half of that memory is
-// shared evenly, so that no range's crowd keeps out another's expiries. Whoever comes first may have the other half.
-func (d *Driver) fitInDocket(found []carts.Appointment) (count int, bytes int64) {
-	half := d.cfg.MaxBytes / 2
-	room := max(half/int64(len(d.ranges)), half-d.docketBytes, 1)
-	for ; count < len(found) && bytes < room; count++ {
-		bytes += docketItemBytes + int64(len(found[count].Key))
-	}
-	return count, bytes
 }
 
 // surveyLimit is about as many findings as one docket may take, if their keys are of a usual length.
@@ -108,8 +160,8 @@ func (d *Driver) scheduleDocket(led *ledRange) {
 func (d *Driver) takeFromDocket(led *ledRange) {
 	k := &led.docket
 	item := &k.items[k.next]
-	if subject := k.subject(item); !item.withdrawn && led.appointments[subject] == nil {
-		d.sender.add(errand{appointment: d.appoint(led, carts.Appointment{Subject: subject, Due: item.due})})
+	if wanted := k.appointment(item); !item.withdrawn && led.appointments[wanted.Subject] == nil {
+		d.sender.add(errand{appointment: d.appoint(led, wanted)})
 	}
 	k.next++
 	d.scheduleDocket(led)

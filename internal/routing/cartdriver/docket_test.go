@@ -96,3 +96,79 @@ func TestSlowSurveysMakeNoExpiryLate(t *testing.T) {
 		t.Errorf("after %d surveys %d keys wait, and one was settled %v late", r.surveys, len(r.waiting), r.latest)
 	}
 }
+
+// crowdAt returns the survey of a range in which so many keys are due at one time.
+func crowdAt(count int, due time.Duration) carts.SurveyFunc {
+	return func(_ carts.Scope, done func(carts.Survey)) {
+		var found carts.Survey
+		for i := range count {
+			found.Soon = append(found.Soon, carts.Appointment{Subject: carts.Subject{Key: fmt.Sprint("crowd", i)}, Due: due})
+		}
+		done(found)
+	}
+}
+
+func TestSteadyExpiriesAreOnTimeBesideACrowdAndManyQuietRanges(t *testing.T) {
+	const quietRanges, length, gap = 500, 15 * time.Second, 5 * time.Millisecond
+	for _, dueInEach := range []int{0, 1} {
+		w := world.New(1, nil)
+		rt, r := w.Spawn(0), new(listedKeys)
+		r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: 1 << 20, RoundTrip: near})
+		afterTheTest := rt.Now() + 55*time.Second
+		r.driver.Lead(2, crowdAt(20_000, afterTheTest))
+		for i := range keyspace.RangeID(quietRanges) {
+			r.driver.Lead(3+i, crowdAt(dueInEach, afterTheTest))
+		}
+		for due := gap; due < length; due += gap {
+			subject := carts.Subject{Key: due.String(), Row: true}
+			r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: rt.Now() + due})
+		}
+		w.Run(time.Millisecond)
+		r.driver.Lead(1, r.survey)
+		if w.Run(length + time.Second); len(r.waiting) != 0 || r.latest > 100*time.Millisecond {
+			t.Errorf("with %d due in each quiet range, %d keys wait, and one was %v late", dueInEach, len(r.waiting), r.latest)
+		}
+	}
+}
+
+func TestDocketsThatAreCutToShareMemoryLoseNoExpiry(t *testing.T) {
+	const crowds, maxBytes, longestItemBytes = 50, 64 << 10, docketItemBytes + 16
+	w := world.New(1, nil)
+	rt, r := w.Spawn(0), new(listedKeys)
+	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: maxBytes, RoundTrip: near})
+	for i := range 200 { // all fit at first
+		subject := carts.Subject{Key: fmt.Sprint(i), Row: true}
+		r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: rt.Now() + 5*time.Second})
+	}
+	r.driver.Lead(1, r.survey)
+	for i := range keyspace.RangeID(crowds) {
+		w.Run(time.Millisecond)
+		if r.driver.docketBytes > maxBytes+crowds*longestItemBytes {
+			t.Fatalf("beside %d crowds, the dockets take %d bytes", i, r.driver.docketBytes)
+		}
+		r.driver.Lead(2+i, crowdAt(1000, rt.Now()+55*time.Second))
+	}
+	if w.Run(20 * time.Second); len(r.waiting) != 0 || r.settles != 200 {
+		t.Errorf("after %d commands, %d keys wait", r.settles, len(r.waiting))
+	}
+}
+
+func TestFewerLongCartsThanShortOnesExpireAtOnce(t *testing.T) {
+	begun := func(recordBytes int32) int {
+		w := world.New(1, nil)
+		rt, r := w.Spawn(0), new(listedKeys)
+		r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: 4 << 20, RoundTrip: near})
+		w.Run(5 * time.Second)
+		for i := range 5000 { // they are so overdue that the pace is at its fastest
+			subject := carts.Subject{Key: fmt.Sprint(i), Row: true}
+			r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: carts.AtOnce, RecordBytes: recordBytes})
+		}
+		r.driver.Lead(1, r.survey)
+		w.Run(15 * time.Millisecond) // one tick has come, and no answer
+		return r.settles
+	}
+	const longBytes = 16 << 10
+	if short, long := begun(200), begun(longBytes); short < 2000 || long == 0 || long*longBytes > 1<<20 {
+		t.Errorf("%d short carts have begun to expire, or %d long ones", short, long)
+	}
+}

@@ -10,7 +10,8 @@ const (
 	// crowd of expiries, a busy node and a distant majority all get what it takes to free stock within two seconds.
 	perLateMilli, mostExtra = 4, 8192
 	// appointmentWeight is what the errand of an appointment counts as, for the writes to lines that will follow it.
-	appointmentWeight = 4
+	// That of a long cart counts once for each bytesPerWeight of its record instead, which is about once for each line.
+	appointmentWeight, bytesPerWeight = 4, 64
 	// pacePeriod is how long an errand counts at most. Those that a dead range leaves unanswered then hold up no other.
 	pacePeriod = 250 * time.Millisecond
 )

@@ -105,7 +105,7 @@ func (f *flight) Answer(*command.Call) {
 
 func (s *sender) add(e errand) {
 	if e.cart == nil {
-		e.charge = s.pace.take(appointmentWeight)
+		e.charge = s.pace.take(max(appointmentWeight, int(e.appointment.RecordBytes)/bytesPerWeight))
 	} else if len(e.cart.waiters) == 0 {
 		e.charge = s.pace.take(1)
 	}

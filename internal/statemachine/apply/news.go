@@ -79,6 +79,7 @@ func (m *Machine) reportCart(name string, encoded []byte, waiter *command.Call) 
 	both := name + string(encoded) // in one allocation
 	u := carts.Update{Record: both[len(name):], Waiter: waiter}
 	u.Key, u.Due = both[:len(name)], dueAt(m.news.origin, m.carts.record.Expiry())
+	u.RecordBytes = int32(len(encoded))
 	m.news.updates = append(m.news.updates, u)
 }
 
@@ -163,7 +164,7 @@ func (s *Surveyor) take(name, value []byte) error {
 		if isShort {
 			s.found.Base.ShortKeys++
 		}
-		s.consider(carts.Subject{Key: key, Row: true}, expiry)
+		s.consider(carts.Subject{Key: key, Row: true}, expiry, 0)
 		return nil
 	}
 	_, encoded := statedb.SplitTimestamp(value)
@@ -177,7 +178,7 @@ func (s *Surveyor) take(name, value []byte) error {
 	if expiry != 0 && !s.record.Adjustment {
 		s.found.Base.OpenCarts++
 	}
-	s.consider(carts.Subject{Key: key}, expiry)
+	s.consider(carts.Subject{Key: key}, expiry, int32(len(encoded)))
 	return err
 }
 
@@ -202,14 +203,14 @@ func needsCheck(meta *statedb.Meta, name string, r *carts.Record) bool {
 	return hasNewDoubt && meta.Format >= formats.V11 && len(r.Items) > 0
 }
 
-func (s *Surveyor) consider(subject carts.Subject, expiry time.Duration) {
+func (s *Surveyor) consider(subject carts.Subject, expiry time.Duration, recordBytes int32) {
 	switch due := dueAt(s.origin, expiry); {
 	case due == 0:
 	case due >= s.scope.Before:
 		s.leaveOut(due)
 	default:
 		subject.Key = strings.Clone(subject.Key)
-		s.found.Soon = append(s.found.Soon, carts.Appointment{Subject: subject, Due: due})
+		s.found.Soon = append(s.found.Soon, carts.Appointment{Subject: subject, Due: due, RecordBytes: recordBytes})
 		if len(s.found.Soon) == 2*s.scope.Limit {
 			s.keepSoonest()
 		}

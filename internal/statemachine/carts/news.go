@@ -24,6 +24,8 @@ type Subject struct {
 type Appointment struct {
 	Subject
 	Due time.Duration // or zero, for never
+	// RecordBytes is the size of a cart's encoded record, by which the driver judges the work of its expiry.
+	RecordBytes int32
 }
 
 // AtOnce is a Due that has passed. Zero would mean never.
