@@ -102,7 +102,7 @@ func restoreAfterSplit(t *testing.T, format formats.Version, mergesLater bool) (
 	return wrong
 }
 
-// The range has so many holds that their deadlines are moved in several steps. It splits meanwhile.
+// The range has so many holds that their deadlines are moved in several steps. It splits meanwhile, and afterwards.
 func TestARestoreIntoASkipLeavesEachHoldItsTime(t *testing.T) {
 	for _, c := range []struct {
 		isBaseAmidSkip bool
@@ -153,6 +153,12 @@ func TestARestoreIntoASkipLeavesEachHoldItsTime(t *testing.T) {
 		if sawLateSteps != (c.outage > 0) {
 			t.Fatalf("with an outage of %v, the steps were late: %v", c.outage, sawLateSteps)
 		}
+		// The notice of the skip's end lies outside this new range.
+		s.admin(s.owner("c"), logentry.AdminCommand{Kind: logentry.Split, Key: "c", Child: keyspace.FirstRange + 2})
+		step()
+		s.trade("a", "last")
+		s.trade("c", "last")
+		was[s.now] = s.states()
 		s.seal()
 		for at, want := range was {
 			restored := s.restore(time.UnixMilli(at.Milliseconds()))

@@ -15,9 +15,8 @@ import (
 // This file is the mend that follows a recovery which may have lost writes. It is the cluster's own work.
 //
 // The recovery's plan leaves a record in the directory, and whoever leads the directory mends for as long as that
-// stands.
-// A mend is safe to repeat, so a new leader simply begins again. Meanwhile no tick is added, so no range forgets a
-// record or a sale, and leaders refuse the commands for which command.Op.AwaitsMend holds.
+// stands. A mend is safe to repeat, so a new leader simply begins again. Meanwhile no tick is added, so no range
+// forgets a record or a sale, and leaders refuse the commands for which command.Op.AwaitsMend holds.
 //
 // Invariant: when the record is cleared, every key has made each sale that a record has kept, every record that lacks
 // a sale is lost, and no record has such a sale or a check still on its way.
@@ -33,7 +32,7 @@ const (
 	// sightingsToBelieve is how many audits in a row must find a line unclear, before it is taken to differ.
 	sightingsToBelieve = 3
 	// A line that only lacks units is left to `larch verify` once it has had so many mends: its key may have no stock.
-	// A busy cart may ignore most mends, so its lines get more.
+	// A busy cart may ignore most mends, so its lines get more. So does a line that lacks a sale, which needs no stock.
 	mendsAtRest, mendsWhileBusy = 3, 200
 )
 
@@ -240,8 +239,9 @@ func (w *walker) review(found Findings) (pending map[cartLine]attempts, due, sho
 			continue
 		}
 		tried := w.pending[line]
+		mayLackStock := !d.Unsold && tried.mendsAtRest >= mendsAtRest
 		switch tried.sightings++; {
-		case !d.LostSale && (tried.mendsAtRest >= mendsAtRest || tried.sightings > mendsWhileBusy):
+		case !d.LostSale && (mayLackStock || tried.sightings > mendsWhileBusy):
 			short = append(short, d)
 		case isAtRest:
 			tried.mendsAtRest++
