@@ -33,6 +33,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Carts that fall due in a crowd expire late](crowd-of-carts-expires-late.md)
+- [Long carts that expire together take a small node beyond `--memory`](expiring-long-carts-overruns-memory.md)
 - [Ending an order with hundreds of part sales takes a node beyond `--memory`](long-order-overruns-memory.md)
 - [A node that fell back to its old machine made a majority with an excused one](fall-back-past-excuse.md)
 - [A fast crystal ended a long hold early](fast-oscillator-ends-hold.md)

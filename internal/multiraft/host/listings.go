@@ -16,7 +16,7 @@ const maxListingWait = time.Second
 // listingQueue has the listings of holds that read all of a range's open carts, which can take seconds each.
 //
 // Invariant: they occupy at most one of the history workers, of which there are at least two, and give it up after each
-// listing. So they never hold up the feed, exports, backups or other listings.
+// listing. So the feed, exports, backups and other reads never queue behind them.
 type listingQueue struct {
 	mu      sync.Mutex
 	waiting []func() // oldest first, beginning with the one that has been given to a worker

@@ -34,10 +34,6 @@ func (h *Host) awaitsNews(g *group) bool {
 
 // takesDespiteCompactions reports whether a call can go ahead while compactions are behind.
 func (h *Host) takesDespiteCompactions(c *command.Call) bool {
-	if c.Commands[0].Op == command.CartTend && !c.System() {
-		// An expiry writes to every line of its cart, and its driver asks again. On a full disk, waiting frees nothing.
-		return !h.writeStalled() || h.disk.IsFull()
-	}
 	return c.Commands[0].Op != command.StockLoad && (!h.writeStalled() || !c.Grows() || c.System())
 }
 

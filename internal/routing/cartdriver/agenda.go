@@ -142,9 +142,8 @@ func (d *Driver) surveyBefore(led *ledRange, due time.Duration) {
 
 // keepAppointments begins what had fallen due by the last tick, as far as the pace and the memory allow.
 func (d *Driver) keepAppointments() {
-	isBehind := d.cfg.CompactionBehind != nil && d.cfg.CompactionBehind()
 	for d.bytes.Load() <= d.cfg.MaxBytes/2 {
-		if due, ok := d.agenda.next(); !ok || due > d.tickedAt || !d.sender.pace.allows(d.now-due, isBehind) {
+		if due, ok := d.agenda.next(); !ok || due > d.tickedAt || !d.sender.pace.allows(d.now-due) {
 			return
 		}
 		switch a := heap.Pop(&d.agenda).(*appointment); a {

@@ -172,29 +172,3 @@ func TestFewerLongCartsThanShortOnesExpireAtOnce(t *testing.T) {
 		t.Errorf("%d short carts have begun to expire, or %d long ones", short, long)
 	}
 }
-
-func TestOnlyLongCartsExpireMoreSlowlyWhileCompactionsAreBehind(t *testing.T) {
-	const crowd, longBytes = 1000, 16 << 10
-	for _, c := range []struct {
-		recordBytes        int32
-		isBehind, isSlowed bool
-	}{{200, true, false}, {longBytes, false, false}, {longBytes, true, true}} {
-		w := world.New(1, nil)
-		rt, r := w.Spawn(0), new(listedKeys)
-		r.driver = New(Config{
-			Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: 4 << 20, RoundTrip: near,
-			CompactionBehind: func() bool { return c.isBehind },
-		})
-		for i := range crowd {
-			subject := carts.Subject{Key: fmt.Sprint(i), Row: true}
-			r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: rt.Now() + 1, RecordBytes: c.recordBytes})
-		}
-		r.driver.Lead(1, r.survey)
-		if w.Run(2 * time.Second); c.isSlowed && r.settles > crowd/20 || !c.isSlowed && r.settles != crowd {
-			t.Errorf("%+v: %d have expired in two seconds", c, r.settles)
-		}
-		if w.Run(2 * time.Minute); len(r.waiting) != 0 {
-			t.Errorf("%+v: %d never expire", c, len(r.waiting))
-		}
-	}
-}

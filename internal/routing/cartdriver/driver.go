@@ -40,8 +40,6 @@ type Config struct {
 	Router  Router
 	// Backlogged is router.Router's, or nil.
 	Backlogged func(cart *command.Command) bool
-	// CompactionBehind is statedb.Store's, or nil.
-	CompactionBehind func() bool
 	// RoundTrip returns that to the farthest neighbour. It must not block.
 	RoundTrip func() time.Duration
 	// MaxBytes is the memory of unsettled carts at which new ones are refused. Expiries wait at half of it.

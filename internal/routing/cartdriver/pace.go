@@ -14,17 +14,12 @@ const (
 	appointmentWeight, bytesPerWeight = 4, 64
 	// pacePeriod is how long an errand counts at most. Those that a dead range leaves unanswered then hold up no other.
 	pacePeriod = 250 * time.Millisecond
-	// A cart is long if its appointment weighs longWeight. While compactions are behind, the long carts that begin to
-	// expire in one period may weigh longWeightWhileBehind, or their writes would fill the store's memory.
-	longWeight, longWeightWhileBehind = 32, 1024
 )
 
 // pace counts the errands under way for which no caller waits, so that expiries go only as fast as they are answered.
 type pace struct {
 	period int64 // the number of the current one, from 1
 	load   int
-	// longLoad is the weight of the long carts that have begun to expire in this period, answered or not.
-	longLoad int
 }
 
 // charge is an errand's part of the load. The zero charge is none.
@@ -35,14 +30,12 @@ type charge struct {
 
 func (p *pace) advance(now time.Duration) {
 	if period := int64(now/pacePeriod) + 1; period != p.period {
-		*p = pace{period: period}
+		p.period, p.load = period, 0
 	}
 }
 
 func (p *pace) take(weight int) charge {
-	if p.load += weight; weight >= longWeight {
-		p.longLoad += weight
-	}
+	p.load += weight
 	return charge{p.period, weight}
 }
 
@@ -54,9 +47,6 @@ func (p *pace) release(c *charge) {
 }
 
 // allows reports whether an appointment may be kept that is overdue by so much.
-func (p *pace) allows(late time.Duration, isCompactionBehind bool) bool {
-	if isCompactionBehind && p.longLoad >= longWeightWhileBehind {
-		return false
-	}
+func (p *pace) allows(late time.Duration) bool {
 	return p.load < leastUnawaited+int(min(perLateMilli*late.Milliseconds(), mostExtra))
 }

@@ -67,7 +67,7 @@ func assemble(c *Core) (*Member, error) {
 	m.Admission = admission.New(admission.Config{
 		Runtime: rt, Cores: cfg.Host.Cores, MemoryBytes: cfg.Host.MemoryBytes, Main: m.Workers,
 	})
-	m.Carts = m.newCartDriver(cfg, s.State.CompactionBehind)
+	m.Carts = m.newCartDriver(cfg)
 	m.Governor = leadership.New(leadership.Config{
 		Runtime: rt, Liveness: m.Liveness, Processors: cfg.Processors, Observer: cfg.Observer, Logger: cfg.Logger,
 	})
