@@ -102,7 +102,8 @@ func crowdAt(count int, due time.Duration) carts.SurveyFunc {
 	return func(_ carts.Scope, done func(carts.Survey)) {
 		var found carts.Survey
 		for i := range count {
-			found.Soon = append(found.Soon, carts.Appointment{Subject: carts.Subject{Key: fmt.Sprint("crowd", i)}, Due: due})
+			subject := carts.Subject{Key: fmt.Sprint("crowd", i)}
+			found.Soon = append(found.Soon, carts.Appointment{Subject: subject, Due: due})
 		}
 		done(found)
 	}
@@ -126,7 +127,8 @@ func TestSteadyExpiriesAreOnTimeBesideACrowdAndManyQuietRanges(t *testing.T) {
 		w.Run(time.Millisecond)
 		r.driver.Lead(1, r.survey)
 		if w.Run(length + time.Second); len(r.waiting) != 0 || r.latest > 100*time.Millisecond {
-			t.Errorf("with %d due in each quiet range, %d keys wait, and one was %v late", dueInEach, len(r.waiting), r.latest)
+			t.Errorf("with %d due in each quiet range, %d keys wait, and one was %v late",
+				dueInEach, len(r.waiting), r.latest)
 		}
 	}
 }
@@ -161,7 +163,8 @@ func TestFewerLongCartsThanShortOnesExpireAtOnce(t *testing.T) {
 		w.Run(5 * time.Second)
 		for i := range 5000 { // they are so overdue that the pace is at its fastest
 			subject := carts.Subject{Key: fmt.Sprint(i), Row: true}
-			r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: carts.AtOnce, RecordBytes: recordBytes})
+			overdue := carts.Appointment{Subject: subject, Due: carts.AtOnce, RecordBytes: recordBytes}
+			r.waiting = append(r.waiting, overdue)
 		}
 		r.driver.Lead(1, r.survey)
 		w.Run(15 * time.Millisecond) // one tick has come, and no answer
