@@ -15,6 +15,6 @@ The second is needed because a call from another node carries no deadline. It al
 **Cost.** A node reads one such listing at a time, where it read two or more.
 
 **What remains.** A listing still takes about 0.4 s for each million open carts in its range, so beside several million it is always `TRYAGAIN`. That needs [an index by key](../indexes-of-carts.md).
-A listing from another node that has begun is read to its end.
+A listing from another node that has begun is read to its end. With those 32 callers, nearly every listing is still `TRYAGAIN`, while a single caller gets all its answers.
 
 **Tests.** `TestOtherLongReadsDoNotQueueBehindListingsOfHolds`, `TestAListingOfHoldsIsNotMadeOnceItsCallerMayHaveGone` and `TestAPageOfHoldsThatIsAbandonedMidwayGivesNoAnswer`.
