@@ -28,6 +28,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 Others share [the page on histories that look alike](../histories-alike.md).
 
 - [A recovery from a survivor that had been behind for an id window can leave half a transfer, unlisted](long-absent-survivor-halves-transfer.md)
+- [The mend makes a lost sale on top of a stock-take that a woken leader had logged](mend-lowers-unconfirmed-stock-take.md)
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
@@ -702,6 +703,10 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [One node that the operator's machine could not reach stopped every backup](one-dead-link-stops-backups.md)
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
+- [A repair made a node without a region a voter](repair-votes-without-region.md)
+- [The wait passed while ranges had no copy in the second region](wait-passes-with-one-region.md)
+- [The admin client judged a removal by a part of the fleet](client-judges-part-of-fleet.md)
+- [The survival of a zone was one flag for the whole fleet](zone-survival-was-one-flag.md)
 - [A rule for one store moved other stores into one region](rule-takes-neighbours-along.md)
 - [Keys that no rule matched lay in the range of a confined store](unwritten-keys-stay-confined.md)
 - [After two regions were lost, each range kept one copy](recovered-ranges-keep-one-copy.md)
@@ -754,5 +759,9 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A returning node applied hundreds of entries without a save](returning-node-applies-all-at-once.md)
 - [Moving the deadlines for a merge stopped a range, and overran its memory](skip-stops-range.md)
 - [The delays of many merges added up](merges-add-up-to-late-holds.md)
+- [Two bad sectors stopped every range](unreadable-pages-stop-cluster.md)
+- [A refused offer threw away snapshots that were about to resume](refused-offer-drops-snapshots.md)
+- [A brief network partition restarted a rebuild](brief-cuts-restart-rebuild.md)
+- [A follower in another region caught up slowly](distant-follower-catches-up-slowly.md)
 - [A transfer that was answered `STALE` was made afterwards](stale-cart-is-carried-out.md)
 - [Three fixes broke what had worked](fixes-of-clients-regressed.md)
