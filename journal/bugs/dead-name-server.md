@@ -20,6 +20,7 @@ A dial tries the hosts of every answer, and fails only once the system's own has
 **The first fix looked each name up twice**, since it left the choice among the hosts to Go's dialer. An independent review of it gave every lookup 1 s, and two restarts then stopped the cluster: both lookups had to fit in 1.3 s.
 `Dial` now tries the hosts that it has found, 300 ms apart. That review also had a first server that took 250 ms, beside a second with another address. The first success had won, so every verb failed.
 
-**Not covered.** The S3 client, and the Python and TypeScript packages, use their system's resolver as it is.
+**Not covered.** A dial still takes a later server's address if that accepts the connection before the first server has answered. To wait for the first would leave a node almost no time to connect while it is silent.
+The S3 client, and the Python and TypeScript packages, use their system's resolver as it is.
 
 **Tests.** `TestASilentNameServerDelaysALookupOnlyBriefly`, `TestADialTakesTheFirstHostThatAccepts` and `TestAResolverSkipsTheSameServersInEveryQuery`.

@@ -18,6 +18,7 @@ A node that waits over a read error opens its folder again every 30 s.
 
 At first a stopped replica was tried again only at a start. An independent review gave two nodes 15 s of `EIO`, and every range then stayed down until they were restarted by hand, where 377cd68f had served again after 1 s.
 So a node now reads such a replica's failed file every 5 s, and opens its folder anew once that works.
+That review also found that an error which `larch recover` met was reported as a bad checksum, so the last survivor's sound store was condemned at its next start. It is now reported as what it is.
 
 | Not chosen | Why |
 |---|---|

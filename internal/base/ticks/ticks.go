@@ -139,13 +139,17 @@ func (r Reading) LatestStampAfter(d time.Duration) Tick { return r.Now.Add(min(d
 
 // Covers reports whether a write with this stamp is sure to find the record of any copy that has settled since its
 // sender first sent it. sent is the sender's estimate of the tick at that time, which may be a period ahead.
-// One that is further ahead is false, since the count has lost time, and would hide as much of a copy's delay.
+// It must not be one for which IsFarAhead holds.
 //
 // r says nothing of the window before Since. Under any window, however, a record outlasts the least retention.
 func (r Reading) Covers(sent, stamp Tick) bool {
 	const leastRetention = MinWindow + (slackPeriods+horizonPeriods-1)*shortestPeriod
-	return sent <= r.Now.Add(2*r.Period()) && stamp < sent.Add(r.Window) && r.Since < sent.Add(leastRetention)
+	return stamp < sent.Add(r.Window) && r.Since < sent.Add(leastRetention)
 }
+
+// IsFarAhead reports whether a sender's estimate is further ahead of r than a true one can be. Either r is old, or the
+// count has lost time. In the second case, the estimate would hide as much of a copy's delay from Covers.
+func (r Reading) IsFarAhead(sent Tick) bool { return sent > r.Now.Add(2*r.Period()) }
 
 // reach is how far the stamp of a timely repeat can be beyond a tick before which its command settled.
 func (r Reading) reach() time.Duration {

@@ -136,7 +136,13 @@ func askerOf(name string) asker {
 		if skipped > 0 {
 			resolver = &net.Resolver{PreferGo: true, Dial: skipping(skipped, new(net.Dialer).DialContext)}
 		}
-		return resolver.LookupHost(ctx, name)
+		// Unlike LookupHost, this joins a lookup that is under way, which can so outlast the dial that began it.
+		ips, err := resolver.LookupIPAddr(ctx, name)
+		var hosts []string
+		for _, ip := range ips {
+			hosts = append(hosts, ip.String())
+		}
+		return hosts, err
 	}
 }
 

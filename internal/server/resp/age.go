@@ -15,7 +15,10 @@ import (
 // write. Only the client knows what came before that, and can say so with CLIENT SENTAT.
 
 // sentTooLongAgo is a reason for TRYAGAIN. The Python and TypeScript packages recognise its first words.
-const sentTooLongAgo = "sent too long ago for an earlier copy to be remembered, or dated ahead, by CLIENT SENTAT"
+const sentTooLongAgo = "sent too long ago, by CLIENT SENTAT, for an earlier copy to be remembered"
+
+// datedAhead is an ordinary reason, since another node may have heard a later tick.
+const datedAhead = "dated ahead of this node's tick, by CLIENT SENTAT"
 
 // setSentAt answers CLIENT SENTAT with the present tick, from which the client can estimate its next.
 func (c *conn) setSentAt(word string) ([]byte, error) {
@@ -27,10 +30,19 @@ func (c *conn) setSentAt(word string) ([]byte, error) {
 	return redcon.AppendInt(nil, int64(c.server.node.Load().Ticks().Now)), nil
 }
 
-// wasSentTooLongAgo reports whether another copy of a write may have been applied and forgotten before this one came.
-// That is so if a proxy or a kernel has held it up, or if its sender has slept, or the id window used to be shorter.
-func (c *conn) wasSentTooLongAgo(t *task) bool {
-	return c.sentAt != 0 && !c.server.node.Load().Ticks().Covers(c.sentAt, t.stamp)
+// faultOfDate returns why a write must be refused for its date, or "". Another copy may have been applied and forgotten
+// if a proxy or a kernel has held this one up, or if its sender has slept, or the id window used to be shorter.
+func (c *conn) faultOfDate(t *task) string {
+	if c.sentAt == 0 || !t.writes() {
+		return ""
+	}
+	switch heard := c.server.node.Load().Ticks(); {
+	case heard.IsFarAhead(c.sentAt):
+		return datedAhead
+	case !heard.Covers(c.sentAt, t.stamp):
+		return sentTooLongAgo
+	}
+	return ""
 }
 
 // appendReply appends the reply to a task. Every reply passes through here, so no refusal escapes the gate's verdict:

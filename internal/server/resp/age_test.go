@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,7 +38,11 @@ func sendWritesWithDates(t *testing.T) {
 	)
 
 	// A date that has run ahead of the ticks would make a delayed copy look fresh.
-	hear(reading).script(sentAt(reading.Next().Now), applied, sentAt(reading.Now.Add(3*reading.Period())), refused)
+	c := hear(reading)
+	c.script(sentAt(reading.Next().Now), applied, sentAt(reading.Now.Add(3*reading.Period())))
+	if c.send("CART.RELEASE cart"); !strings.Contains(c.reply(), "TRYAGAIN") {
+		t.Error("a write that is dated ahead is taken")
+	}
 
 	// Nobody knows any more how short the window was before it changed.
 	justBefore := reading.Now - ticks.Tick(0).Add(5*time.Second)

@@ -71,8 +71,8 @@ func (c *conn) execute(t *task, v *verb, name string, args []string) *task {
 			t.refuse(problem)
 		} else if t.writes() && !c.Socket.Gate.AdmitWrite() {
 			t.refuse(tryAgain + gate.FrozenReason)
-		} else if t.writes() && c.wasSentTooLongAgo(t) {
-			t.refuse(tryAgain + sentTooLongAgo)
+		} else if fault := c.faultOfDate(t); fault != "" {
+			t.refuse(tryAgain + fault)
 		} else if p := &t.parts[0]; p.command.Op.Lists() {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		} else if p.command.Op.Plain() && t.writes() {

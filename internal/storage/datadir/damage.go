@@ -165,7 +165,11 @@ func (s *Store) ReadThrough(meta *statedb.Meta) (isDamaged bool, err error) {
 	}
 	s.damage.ranges[id] = true
 	s.damage.mu.Unlock()
-	return true, s.reportDamage(fmt.Errorf("%w: r%d cannot be read through", sortedrun.ErrDamaged, id))
+	cause := sortedrun.ErrDamaged
+	if s.State.Range(id).UnreadableFile() != "" { // or the next start would condemn the store once that has passed
+		cause = pread.ErrUnreadable
+	}
+	return true, s.reportDamage(fmt.Errorf("%w: r%d cannot be read through", cause, id))
 }
 
 // Damaged returns the ranges whose states have been found damaged, and are still here.

@@ -133,3 +133,14 @@ func TestAnUnreadableLogOrTableIsSetAsideOnlyOnceThatIsAllowed(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadErrorThatARecoveryMeetsCostsNothingOnceItHasPassed(t *testing.T) {
+	m := newMachineWithRows(t, true)
+	must(t, m.restartUnable(".run"))
+	if isDamaged, err := m.ReadThrough(&m.Metas[0]); !isDamaged || err != nil {
+		t.Fatalf("the range is damaged: %v, %v", isDamaged, err)
+	}
+	if must(t, m.restartUnable("")); len(m.Damaged()) > 0 {
+		t.Errorf("afterwards, %v are damaged", m.Damaged())
+	}
+}
