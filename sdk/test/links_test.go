@@ -37,6 +37,24 @@ func TestARepeatHasTheDateOfItsFirstCopy(t *testing.T) {
 	})
 }
 
+func TestAWriteAfterAnIdleSpellIsNotDatedAheadOfTicksThatHaveStoodStill(t *testing.T) {
+	eachForm(t, func(t *testing.T, f form) {
+		const idle = 5 * time.Second
+		t.Parallel()
+		s := startScripted(t, 1, inTurn(":1"))
+		s.idWindowMs.Store(idle.Milliseconds())
+		d := f.start(t, settings{Addresses: s.addresses})
+		d.expect(add, result(1))
+		time.Sleep(idle)
+		d.expect(add, result(1))
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if ahead := s.dates[1] - firstTick; ahead >= idle.Milliseconds() {
+			t.Errorf("the write is dated %d ms ahead", ahead)
+		}
+	})
+}
+
 func TestANodeThatDatesNoWritesIsUsedAllTheSame(t *testing.T) {
 	eachForm(t, func(t *testing.T, f form) {
 		nodes := startScripted(t, 1, inTurn(hangUp, ":1"))

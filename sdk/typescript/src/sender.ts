@@ -77,7 +77,7 @@ export class Sender {
   settleOne(call: Call, done: () => void, crashed: (bug: unknown) => void): void {
     const address = this.#nodes.preferred;
     const link = this.#waitMs ? undefined : this.#nodes.shared(address);
-    if (!link) {
+    if (!link || (call.command.writes && link.hasOldTick())) {
       this.settle([call]).then(done, crashed);
       return;
     }
@@ -168,6 +168,8 @@ export class Sender {
         link.noteRefusal(performance.now());
         return "the node has yet to hear of the id window";
       }
+    } else if (link.hasOldTick() && calls.some(call => call.command.writes)) {
+      await this.#nodes.greet(link, this.#limits); // A repeat cannot mend a false date.
     }
     const limits = {patienceMs: this.#limits.patienceMs + this.#waitMs, deadline: this.#limits.deadline};
     let refusal: string | undefined;
