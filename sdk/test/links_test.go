@@ -39,10 +39,9 @@ func TestARepeatHasTheDateOfItsFirstCopy(t *testing.T) {
 
 func TestAWriteAfterAnIdleSpellIsNotDatedAheadOfTicksThatHaveStoodStill(t *testing.T) {
 	eachForm(t, func(t *testing.T, f form) {
-		const idle = 5 * time.Second
+		const idle = 61 * time.Second
 		t.Parallel()
 		s := startScripted(t, 1, inTurn(":1"))
-		s.idWindowMs.Store(idle.Milliseconds())
 		d := f.start(t, settings{Addresses: s.addresses})
 		d.expect(add, result(1))
 		time.Sleep(idle)

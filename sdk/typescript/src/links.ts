@@ -4,9 +4,8 @@ import type {Address, Connection} from "./connection.js";
 
 // Writes share a date for this long, which spares a busy connection most of the commands that give one.
 const DATE_LASTS_MS = 100;
-// A cluster ticks ten times in its id window, within these bounds.
-const SHORTEST_TICK_MS = 500;
-const LONGEST_TICK_MS = 60_000;
+// A cluster ticks this often, unless its id window is under ten minutes.
+const TICK_LASTS_MS = 60_000;
 // A node that has refused everything for this long may be cut off, and a new connection may reach another.
 const LONGEST_REFUSAL_MS = 1000;
 
@@ -18,8 +17,6 @@ const LONGEST_REFUSAL_MS = 1000;
  * still, the date is only too early.
  */
 export class Link {
-  /** As of the last greeting. */
-  idWindowMs = Infinity;
   #date: number | undefined;
   #dateLastsUntil = -Infinity;
   #tick: number | undefined;
@@ -36,8 +33,7 @@ export class Link {
 
   /** Reports whether the ticks may have lost so much time since the last that a node would refuse a date. */
   hasOldTick(): boolean {
-    const tickPeriodMs = Math.min(Math.max(this.idWindowMs / 10, SHORTEST_TICK_MS), LONGEST_TICK_MS);
-    return this.#tick !== undefined && performance.now() - this.#tickHeardAt > tickPeriodMs;
+    return this.#tick !== undefined && performance.now() - this.#tickHeardAt > TICK_LASTS_MS;
   }
 
   /** Estimates the tick at a time of `performance.now`. */

@@ -280,7 +280,6 @@ export class Nodes {
     }
     const tick = /larch_tick:(\d+)/.exec(info)?.[1];
     if (tick) link.hearTick(Number(tick));
-    link.idWindowMs = Number(idWindowMs);
     return {clusterId, idWindowMs: Number(idWindowMs), nodes: /larch_nodes:(\S+)/.exec(info)?.[1]?.split(",") ?? []};
   }
 }

@@ -9,8 +9,8 @@ from ._io import Address, Connection
 
 # Writes share a date for this long, which spares a busy connection most of the commands that give one.
 DATE_LASTS_SECONDS = 0.1
-# A cluster ticks ten times in its id window, within these bounds.
-SHORTEST_TICK_SECONDS, LONGEST_TICK_SECONDS = 0.5, 60.0
+# A cluster ticks this often, unless its id window is under ten minutes.
+TICK_LASTS_SECONDS = 60.0
 # A node that has refused everything for this long may be cut off, and a new connection may reach another.
 LONGEST_REFUSAL_SECONDS = 1.0
 
@@ -29,7 +29,6 @@ class Link:
         self.served_at = self._date_lasts_until = -math.inf
         self._tick: int | None = None
         self._tick_heard_at = 0.0
-        self.id_window = math.inf  # In seconds, as of the last greeting.
         self._refusing_since: float | None = None
 
     def hear_tick(self, tick: int) -> None:
@@ -38,8 +37,7 @@ class Link:
 
     def has_old_tick(self) -> bool:
         """Reports whether the ticks may have lost so much time since the last that a node would refuse a date."""
-        tick_period = min(max(self.id_window / 10, SHORTEST_TICK_SECONDS), LONGEST_TICK_SECONDS)
-        return self._tick is not None and time.monotonic() - self._tick_heard_at > tick_period
+        return self._tick is not None and time.monotonic() - self._tick_heard_at > TICK_LASTS_SECONDS
 
     def tick_at(self, moment: float) -> int:
         """Estimates the tick at a time of `time.monotonic`."""

@@ -318,5 +318,4 @@ class Nodes:
         greeting = Greeting(int(cluster_id[1], 16), int(id_window_ms[1]) / 1000, nodes[1].split(",") if nodes else [])
         if self._cluster_id not in (None, greeting.cluster_id):
             raise OtherClusterError(f"{address} is of cluster {greeting.cluster_id:x}, not {self._cluster_id:x}")
-        link.id_window = greeting.id_window
         return greeting
