@@ -766,3 +766,4 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A follower in another region caught up slowly](distant-follower-catches-up-slowly.md)
 - [A transfer that was answered `STALE` was made afterwards](stale-cart-is-carried-out.md)
 - [Three fixes broke what had worked](fixes-of-clients-regressed.md)
+- [An audit said that a sound cart's line differed from its record](audit-doubts-embedded-cart.md)

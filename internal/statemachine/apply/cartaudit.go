@@ -171,6 +171,9 @@ func (m *Machine) peekCart(key string, c *command.Command) (command.Result, erro
 		return command.Result{}, err
 	}
 	glimpse := r.Glimpse(c.Value, command.LogicalTime(c.N))
+	if r.Embedded { // an audit compares this with a stored line, and such a record has none
+		glimpse.Held = 0
+	}
 	if sale, err := carts.DecodeLastSale(c.Expect); err == nil {
 		glimpse.Knowledge = r.KnowledgeOf(sale)
 	}

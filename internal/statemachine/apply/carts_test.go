@@ -272,3 +272,16 @@ func TestACartsCommandIsNotStaleWhileAnEarlierCopyIsBeingCarriedOut(t *testing.T
 	n.drive("cart")
 	n.expect(commit, "stale")
 }
+
+func TestARecordThatStoresNoLinesAgreesWithThemInAnAudit(t *testing.T) {
+	n := oneStore(t)
+	n.run("k", add("more", 3))
+	n.run("cart", withLines(command.CartReserve, 1, "k", 3))
+	held := func(key string, peek command.Command) int64 {
+		peek.Op = command.CartPeek
+		return carts.GlimpseOf(&n.send(n.request(key, peek)).Results[0]).Held
+	}
+	if record, line := held("cart", command.Command{Value: "k"}), held("k", command.Command{ID: "cart"}); record != line {
+		t.Errorf("the record says %d, and the line %d", record, line)
+	}
+}
