@@ -772,3 +772,9 @@ The review did not read the deleted tests of the Go client's former cart API, th
 |---|---|---|
 | `TestNoCrashOfAFollowerSpoilsALine` | Its consumer runs in a session of its own. The assertion is the same. | It would otherwise [be killed with its follower](bugs/follower-passes-undelivered-events.md). |
 | `FuzzExportedKey`, and a row of `TestADoubtfulFileIsRefusedWithItsLineAndCause` | **Looser.** An unquoted `'=1+1` under an export's header is read as an escaped key, and reported as tidied. | An export that a spreadsheet has saved has those bytes. |
+
+## With a closed connection
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestAWriteThatReachedNoNodeIsNotInDoubt` | After the nodes are killed, the client gets a second and three turns of its event loop, where it had one turn. The assertion is the same. | On a crowded machine, TypeScript once ended as unknown. By reading, it had written to a connection whose close it had yet to see, for which that is the right answer. |

@@ -98,7 +98,11 @@ func TestAWriteThatReachedNoNodeIsNotInDoubt(t *testing.T) {
 		d := f.start(t, settings{Addresses: nodes.addresses, TimeoutMs: shortMs})
 		d.expect(add, result(1))
 		nodes.kill()
-		d.do(call("stock_get", 0)) // The driver's event loop gets a turn in which to see its connection close.
+		// Node.js takes several turns of its event loop to see a connection close. Until then a write is rightly in doubt.
+		time.Sleep(time.Second)
+		for range 3 {
+			d.do(call("stock_get", 0)) // which is refused before it reaches any connection
+		}
 		d.expect(add, failure("TRYAGAIN"))
 	})
 }
