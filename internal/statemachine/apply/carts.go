@@ -109,12 +109,13 @@ func (m *Machine) storeCart(name string, waiter *command.Call) error {
 	if err := r.Check(); err != nil {
 		panic(fmt.Sprintf("r%d: entry %d: cart %q: %v", m.meta.Range.ID, m.meta.Applied.Index, name, err))
 	}
-	listed := !r.Finished() && !r.Void()
-	if r.HasReceipts && listed != s.listed {
-		if err := m.redateReceipts(name, listed); err != nil {
+	isLive := !r.Finished() && !r.Void()
+	if r.HasReceipts && isLive != s.listed {
+		if err := m.moveReceipts(name, r, isLive); err != nil {
 			return err
 		}
 	}
+	listed := isLive || r.UndatedFrom != ""
 	s.encoded, m.name = r.Append(s.encoded[:0], name, m.meta.Format), statedb.CartName(m.name[:0], name)
 	switch {
 	case string(s.encoded) == string(s.stored) && !r.Void(): // a void one must outlast its newest receipt
@@ -226,7 +227,8 @@ func (m *Machine) refusesVersionlessAPI(call *command.Call, r *carts.Record) boo
 }
 
 // A command of a few bytes can rewrite a record of 260 KB, and set as much on its way to the lines. So an entry works
-// on about maxRecordBytes of them at most. Beyond that it takes only those of up to smallRecordBytes.
+// on about maxRecordBytes of them and of their receipts at most. Beyond that it takes only those of up to
+// smallRecordBytes, and from format 12 only if they have no receipts.
 const maxRecordBytes, smallRecordBytes = 512 << 10, 512
 
 // putsOff counts the record that was loaded last towards the entry's share, or refuses its call if that is used up.
@@ -237,7 +239,8 @@ func (m *Machine) putsOff(call *command.Call) bool {
 		s.entryIndex, s.entryBytes = m.meta.Applied.Index, 0
 	}
 	bytes := len(s.stored) + s.record.UnpackedBytes()
-	if s.entryBytes >= maxRecordBytes && bytes > smallRecordBytes {
+	isSmall := bytes <= smallRecordBytes && !(s.record.HasReceipts && m.meta.Format >= formats.V12)
+	if s.entryBytes >= maxRecordBytes && !isSmall {
 		call.Status, call.Cause = command.Overloaded, command.Memory
 		return true
 	}

@@ -50,27 +50,3 @@ func TestFormat10KeepsBugsThatFormat11HasMended(t *testing.T) {
 		}
 	}
 }
-
-func TestTheEndingOfALongOrderTakesNoMoreMemoryThanThatOfAShortOne(t *testing.T) {
-	endingBytes := func(lots int) int {
-		n := newRecordingNode(t).switchedTo(formats.V12)
-		var all, lot []any
-		for i := range 64 {
-			key := fmt.Sprintf("%01000d", i)
-			n.run(key, add("delivery", 100))
-			all, lot = append(all, key, 100), append(lot, key, 1)
-		}
-		n.run("order", withLines(command.CartReserve, 1, all...))
-		for i := range int64(lots) {
-			n.expectOfCart("order", withLines(command.CartSell, 2+i, lot...), "0")
-		}
-		must(t, n.owner("order").Save())
-		n.expectOfCart("order", command.Command{Op: command.CartRelease}, "0")
-		return n.owner("order").UnsavedBytes()
-	}
-	var grown error
-	if short, long := endingBytes(20), endingBytes(80); long > 2*short {
-		grown = fmt.Errorf("the ending takes %d bytes after 20 part sales, and %d after 80", short, long)
-	}
-	knownissue.Expect(t, "long-order-overruns-memory", grown)
-}

@@ -61,7 +61,7 @@ func dueAt(origin, expiry time.Duration) time.Duration {
 // before their deadlines, so the driver hears nothing of them.
 func (m *Machine) reportStoredCart(name string, waiter *command.Call) {
 	s := &m.carts
-	if expiry := s.record.Expiry(); s.isFollowed || !s.record.Settled() || m.isSoon(s.expiry) || m.isSoon(expiry) {
+	if expiry := s.record.TendAfter(); s.isFollowed || !s.record.Settled() || m.isSoon(s.expiry) || m.isSoon(expiry) {
 		m.reportCart(name, s.encoded, waiter)
 	} else {
 		m.reportLater(expiry)
@@ -78,7 +78,7 @@ func (m *Machine) reportCart(name string, encoded []byte, waiter *command.Call) 
 	}
 	both := name + string(encoded) // in one allocation
 	u := carts.Update{Record: both[len(name):], Waiter: waiter}
-	u.Key, u.Due = both[:len(name)], dueAt(m.news.origin, m.carts.record.Expiry())
+	u.Key, u.Due = both[:len(name)], dueAt(m.news.origin, m.carts.record.TendAfter())
 	u.RecordBytes = int32(len(encoded))
 	m.news.updates = append(m.news.updates, u)
 }
@@ -174,11 +174,10 @@ func (s *Surveyor) take(name, value []byte) error {
 	} else if err = s.record.Next(key, wire.View(encoded)); s.hasWork(key) {
 		s.noteUnsettled(key)
 	}
-	expiry := s.record.Expiry()
-	if expiry != 0 && !s.record.Adjustment {
+	if s.record.Expiry() != 0 && !s.record.Adjustment {
 		s.found.Base.OpenCarts++
 	}
-	s.consider(carts.Subject{Key: key}, expiry, int32(len(encoded)))
+	s.consider(carts.Subject{Key: key}, s.record.TendAfter(), int32(len(encoded)))
 	return err
 }
 

@@ -21,8 +21,9 @@ import (
 // A receipt says that a part sale was made, that a sale was refused because it came too early, or that a claim was
 // abandoned. It lies in the dedup table, under the cart's name.
 //
-// Invariant: a receipt is remembered for as long as its record is. While the record is
-// in the tree of carts its receipts are kept for good, and when it moves to the dedup table they are dated with it.
+// Invariant: a receipt is kept for good while its cart lives, and for the id window once that has finished. It never
+// outlasts its record, or the next cart of that name would inherit it. So the record moves to the dedup table only when
+// the last receipt has been dated. From format 12 that takes an entry for each receiptBytesPerChange.
 
 // readReceipts tells a request what the cart has answered to it before.
 func (m *Machine) readReceipts(cart string, r *carts.Record, q *carts.Request) error {
@@ -134,28 +135,54 @@ func (m *Machine) dateReceipt(name, payload []byte, forGood bool) {
 	}
 }
 
-// redateReceipts keeps all of a cart's receipts for good, or for the id window from now.
-func (m *Machine) redateReceipts(cart string, forGood bool) error {
+// moveReceipts precedes the storing of a record that has begun to live, or has ceased to.
+func (m *Machine) moveReceipts(cart string, r *carts.Record, isLive bool) (err error) {
+	switch inSteps := m.meta.Format >= formats.V12 && r.State.Ended(); {
+	case inSteps && isLive: // a mend has it write to a line again, which gives its callers no longer to repeat
+	case inSteps:
+		r.UndatedFrom, err = m.redateReceipts(cart, r.UndatedFrom, false, receiptBytesPerChange)
+	default:
+		r.UndatedFrom, err = m.redateReceipts(cart, "", isLive, math.MaxInt)
+	}
+	return err
+}
+
+// Together with one more receipt, or with the cart's record, a change stays within statedb.MaxChangeBytes.
+const receiptsPerChange, receiptBytesPerChange = 1024, 256 << 10
+
+// redateReceipts keeps a cart's receipts for good, or for the id window from now. It begins at the one whose name ends
+// in from, and stops after about maxBytes. It returns the end of the next one's name, if any is left.
+func (m *Machine) redateReceipts(cart, from string, forGood bool, maxBytes int) (next string, _ error) {
 	var names, payloads [][]byte
-	err := m.trees.Scan(statedb.IDs, statedb.ReceiptBounds(cart), func(name, value []byte) bool {
-		if m.meta.Remembers(name, value) {
-			_, payload := dedup.Split(value)
-			names, payloads = append(names, bytes.Clone(name)), append(payloads, bytes.Clone(payload))
+	bounds, total := statedb.ReceiptBounds(cart), 0
+	prefixBytes := len(bounds.Lower)
+	bounds.Lower = append(bounds.Lower, from...)
+	err := m.trees.Scan(statedb.IDs, bounds, func(name, value []byte) bool {
+		if !m.meta.Remembers(name, value) {
+			return true
 		}
+		if total >= maxBytes {
+			next = string(name[prefixBytes:])
+			return false
+		}
+		_, payload := dedup.Split(value)
+		names, payloads = append(names, bytes.Clone(name)), append(payloads, bytes.Clone(payload))
+		total += len(name) + len(payload)
 		return true
 	})
-	// Together with one more receipt, or with the cart's record, a change stays within statedb.MaxChangeBytes.
-	const receiptsPerChange, bytesPerChange = 1024, 256 << 10
+	if m.meta.Format >= formats.V12 {
+		m.carts.entryBytes += total
+	}
 	var receipts, size int // in the change that is being made
 	for i, name := range names {
 		m.dateReceipt(name, payloads[i], forGood)
 		receipts, size = receipts+1, size+len(name)+len(payloads[i])
-		if receipts == receiptsPerChange || size >= bytesPerChange && m.meta.Format >= formats.V12 {
+		if receipts == receiptsPerChange || size >= receiptBytesPerChange && m.meta.Format >= formats.V12 {
 			m.recordPart(cart)
 			receipts, size = 0, 0
 		}
 	}
-	return err
+	return next, err
 }
 
 // adoptReceipts is the migration to format 10: the part sales that live carts still remember become their receipts.
@@ -183,7 +210,7 @@ func (m *Machine) adoptReceipts() error {
 		}
 		m.meta.Logical++
 		r.HasReceipts = true
-		if err := cmp.Or(m.storeCart(cart, nil), m.redateReceipts(cart, true)); err != nil {
+		if err := cmp.Or(m.storeCart(cart, nil), m.moveReceipts(cart, r, true)); err != nil {
 			return err
 		}
 		m.record(cart)

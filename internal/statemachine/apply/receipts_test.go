@@ -1,11 +1,14 @@
 package apply
 
 import (
+	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 )
 
@@ -80,6 +83,77 @@ func TestPartSalesAreRememberedWhileTheirCartLivesAndForAWindowAfter(t *testing.
 	n.expect(n.request("k", counts), "98")
 	if n.outwaitTheWindow(); n.stored() != 1 {
 		t.Errorf("%d rows and ids are left", n.stored())
+	}
+	n.expectReplayToAgree()
+}
+
+// longOrder makes so many part sales of 64 long keys under the name "order", and returns their lines.
+func (n *node) longOrder(lots int64) (lot []any) {
+	var all []any
+	for i := range 64 {
+		key := fmt.Sprintf("%01000d", i)
+		n.run(key, add("delivery", 100))
+		all, lot = append(all, key, 100), append(lot, key, 1)
+	}
+	n.run("order", withLines(command.CartReserve, 1, all...))
+	for i := range lots {
+		n.expectOfCart("order", withLines(command.CartSell, 2+i, lot...), "0")
+	}
+	return lot
+}
+
+// tendWhileDue does for a cart what the driver of a new leader would, for so many steps at most. It returns how many
+// it took, and the most memory that one of them left unsaved.
+func (n *node) tendWhileDue(cart string, mostSteps int) (steps, mostBytes int) {
+	for m := n.owner(cart); steps < mostSteps; steps++ {
+		must(n.t, m.Save())
+		m.ReportCarts(true)
+		surveyor, err := m.Surveyor(carts.Scope{Before: n.now + time.Second, Limit: 10})
+		must(n.t, err)
+		found, err := surveyor.Run(func() {})
+		if must(n.t, err); len(found.Soon) == 0 {
+			break
+		}
+		n.send(n.request(cart, command.Command{Op: command.CartTend}))
+		mostBytes = max(mostBytes, m.UnsavedBytes())
+	}
+	return steps, mostBytes
+}
+
+func TestTheEndingOfALongOrderTakesNoMoreMemoryThanThatOfAShortOne(t *testing.T) {
+	endingBytes := func(lots int64) int {
+		n := newRecordingNode(t).switchedTo(formats.V12)
+		n.longOrder(lots)
+		must(t, n.owner("order").Save())
+		n.expectOfCart("order", command.Command{Op: command.CartRelease}, "0")
+		atOnce := n.owner("order").UnsavedBytes()
+		_, later := n.tendWhileDue("order", 100)
+		return max(atOnce, later)
+	}
+	if short, long := endingBytes(20), endingBytes(80); long > 2*short {
+		t.Errorf("an entry of the ending takes %d bytes after 20 part sales, and %d after 80", short, long)
+	}
+}
+
+func TestALongOrderOutlastsItsReceiptsHoweverLateTheyAreDated(t *testing.T) {
+	const lots = 96
+	n := newNode(t, 1<<20).switchedTo(formats.V12)
+	lot := n.longOrder(lots)
+	n.expectOfCart("order", command.Command{Op: command.CartRelease}, "0")
+	n.tendWhileDue("order", 2)
+	n.split("order") // which parts the record from all its keys
+	n.crash()
+	n.expectOfCart("order", withLines(command.CartSell, 2, lot...), "0")
+	n.outwaitTheWindow()
+	n.expectOfCart("order", withLines(command.CartSell, 1+lots, lot...), "0")
+	n.expectOfCart("order", withLines(command.CartReserve, 1, "k", 1), "RELEASED")
+	if steps, _ := n.tendWhileDue("order", 100); steps == 0 || steps == 100 {
+		t.Fatalf("the rest of the receipts took %d steps", steps)
+	}
+	n.expectOfCart("order", withLines(command.CartSell, 1+lots, lot...), "0")
+	n.outwaitTheWindow()
+	for i := range int64(lots) { // a new cart of that name would inherit any receipt that is left
+		n.expectOfCart("order", withLines(command.CartSell, 2+i, lot...), "NOHOLD")
 	}
 	n.expectReplayToAgree()
 }

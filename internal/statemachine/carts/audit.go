@@ -64,7 +64,8 @@ func IsAwaitedItem(it *command.Item) bool { return it.Shortfall == 2 }
 // command.
 func (r *Record) IsAwaitedByMend() bool {
 	owesSale := slices.ContainsFunc(r.Items, func(it Item) bool { return it.Sell != 0 })
-	return !r.Settled() && (r.Checking || r.Adjustment || r.State.Ended() || owesSale)
+	hasUnlistedSale := r.UndatedFrom != "" // its last sale is listed once it lies among the ids
+	return hasUnlistedSale || !r.Settled() && (r.Checking || r.Adjustment || r.State.Ended() || owesSale)
 }
 
 // LateCopy returns one of the record's sales, as a CartList of one cart has it, for a mend to send again. The copy

@@ -49,9 +49,13 @@ type Record struct {
 	// Erasing says that the step which is owed undoes that change, and tells the lines so. Format 9 does not.
 	Erasing bool
 
-	// HasReceipts says that some of the cart's answers are stored beside the record, and must last as long as it does.
+	// HasReceipts says that some of the cart's answers are stored beside the record, and must last for the id window
+	// after it has finished.
 	// A name that has no cart can have receipts too, of the sales that came before any reserve.
 	HasReceipts bool
+	// UndatedFrom, unless it is empty, ends the name of the first receipt of an ended cart that is still kept for good.
+	// The record may not be forgotten until all have been dated. It is new in format 12.
+	UndatedFrom string
 	// Asker is the request that began the open cart's last change, until another version is tried.
 	Asker Asker
 
@@ -163,7 +167,8 @@ func (r *Record) Settled() bool {
 	return true
 }
 
-// Finished reports whether the record is kept only to answer repeats, and so may be forgotten like an id.
+// Finished reports whether the record is kept only to answer repeats. It may then be forgotten like an id, once it has
+// no UndatedFrom.
 func (r *Record) Finished() bool { return r.State.Ended() && r.Settled() }
 
 // Void reports whether there is nothing to keep: the name is unused, or its only change has been withdrawn.
@@ -188,6 +193,15 @@ func (r *Record) Expiry() time.Duration {
 		return 0
 	}
 	return max(r.Deadline, r.ChangeDeadline)
+}
+
+// TendAfter returns the time by the range's clock after which the record needs a CartTend, or zero if it will need none.
+// A record that has receipts to date needs one at once.
+func (r *Record) TendAfter() time.Duration {
+	if r.UndatedFrom != "" && r.Settled() {
+		return time.Millisecond
+	}
+	return r.Expiry()
 }
 
 // Expire ends the cart if the range's clock has passed its Expiry. It must precede each Run.
@@ -317,7 +331,8 @@ func (r *Record) Check() error {
 	}
 	isAtWork := r.State == command.CartOpen && !r.Settled()
 	misfitsStep := r.Adopting && !isAtWork || r.Checking && r.Settled() || r.Embedded && !r.Settled()
-	if misfitsLoss := r.Lost && (!r.State.Ended() || r.Doubt == Doubt{}); misfitsStep || misfitsLoss {
+	misfitsReceipts := r.UndatedFrom != "" && !(r.HasReceipts && r.State.Ended())
+	if misfitsLoss := r.Lost && (!r.State.Ended() || r.Doubt == Doubt{}); misfitsStep || misfitsLoss || misfitsReceipts {
 		return fmt.Errorf("a cart's flags do not fit its state: %+v", *r)
 	}
 	for i, it := range r.Items {

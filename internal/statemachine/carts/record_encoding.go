@@ -25,6 +25,7 @@ const (
 // The flags in a record's first byte, above its state, and those of an item.
 const (
 	stateBits, isEmbedded, isAdopting, isPacked = 0x07, 0x08, 0x10, 0x20
+	hasUndated                                  = 0x40 // from format 12
 
 	isOwed, isHeard, hasHeld, hasWant, hasSell, hasDigits, isUpTo, hasSibling = 1, 2, 4, 8, 16, 32, 64, 128
 )
@@ -135,7 +136,10 @@ func (r *Record) Append(b []byte, name string, format formats.Version) []byte {
 	flags := r.flags()
 	packs := format >= formats.V11 || r.WasPacked // a restore can give a range later records than its format
 	head := byte(r.State) | flagIf(r.Embedded, isEmbedded) | flagIf(r.Adopting, isAdopting) | flagIf(packs, isPacked)
-	if b = append(b, head, flags); flags&hasAsker != 0 {
+	if b = append(b, head|flagIf(r.UndatedFrom != "", hasUndated), flags); r.UndatedFrom != "" {
+		b = wire.Bytes(b, r.UndatedFrom)
+	}
+	if flags&hasAsker != 0 {
 		b = wire.Uint(wire.Uint(wire.Fixed(b, r.Asker.Nonce.Sender), r.Asker.Nonce.Serial), r.Asker.Stamp)
 	}
 	if flags&hasClaims != 0 {
@@ -400,6 +404,9 @@ func (r *Record) readFields(data string) wire.Reader {
 	r.Adjustment, r.HasReceipts, r.Erasing = flags&isAdjustment != 0, flags&hasReceipts != 0, flags&isErasing != 0
 	if r.State > command.CartExpired {
 		in.Fail()
+	}
+	if head&hasUndated != 0 {
+		r.UndatedFrom = in.Text()
 	}
 	if flags&hasAsker != 0 {
 		r.Asker = Asker{Nonce: command.Nonce{Sender: in.Fixed(), Serial: in.Uint()}, Stamp: ticks.Tick(in.Uint())}
