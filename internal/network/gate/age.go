@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"math"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -143,4 +144,19 @@ func (g *Gate) Verdict(status command.Status, arrival Arrival) command.Status {
 		return command.Stale
 	}
 	return status
+}
+
+// ResubmitFor returns for how much longer a write that is in doubt may be submitted again, to settle it.
+//
+// Once the write has been here for the id window, another node may have said Stale to its repeat. It must then not
+// apply. While the ticks run, the horizon sees to that. If they have stood still, the write waits for the horizon.
+func (g *Gate) ResubmitFor(stamp ticks.Tick, arrival Arrival) time.Duration {
+	if g == nil {
+		return math.MaxInt64
+	}
+	heard := g.from.reading()
+	if isRefused := heard.Horizon() > stamp.Add(heard.Period()); isRefused || heard.Window == 0 { // a leader may lag
+		return math.MaxInt64
+	}
+	return arrival.since + heard.Window - g.from.now()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/routing/router"
 )
 
 // This file keeps an old write from counting twice. The connection's gate knows for how long the node has held a
@@ -75,6 +76,13 @@ func (p *pipeline) awaitsSettling(t *task) bool {
 	}
 	p.wakeBy(until)
 	return true
+}
+
+// mayResubmit reports whether a write in doubt may be submitted again now, and if so sets the call's timeout.
+func (p *pipeline) mayResubmit(q *keyQueue) bool {
+	left := max(p.gate.ResubmitFor(q.Stamp, q.cameBy), q.settlesBy.Sub(p.now))
+	q.Timeout = min(left, router.DefaultTimeout)
+	return left > 0
 }
 
 func (p *pipeline) isOldWrite(t *task) bool {

@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -9,7 +11,9 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/auth"
+	"github.com/larchkv/larch/internal/routing/router"
 )
 
 func TestAWriteIsRefusedIfItWasSentBeforeIdsAreSureToBeRemembered(t *testing.T) {
@@ -67,6 +71,66 @@ func TestAnOldWriteIsNotStaleWhileACopyOfItMayYetApply(t *testing.T) {
 		doubted.Finish(command.Unknown)
 		c.expect("-UNKNOWN", "-UNKNOWN")
 		next(t, held).Finish(command.Stale)
+	})
+}
+
+// Another node may have said STALE to its repeat, and no range would refuse its stamp.
+func TestAWriteInDoubtIsNotSubmittedAfterTheWindowWhileTheTicksStandStill(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		const window = 5 * time.Second
+		f := new(fake)
+		s, held := serve(t, f, Config{Timeout: time.Second}), f.hold(func(*command.Call) bool { return true })
+		s.heard.Hear(s.heard.Reading().WithWindow(window))
+		s.tick(0)
+		c := s.dial(t)
+		c.send("STOCK.ADD k -1 sale")
+		next(t, held).Finish(command.Unknown)
+		arrivedBy, lastEnded := time.Now(), time.Time{}
+		c.expect("-UNKNOWN")
+		for time.Since(arrivedBy) < 2*window {
+			select {
+			case call := <-held:
+				time.Sleep(cmp.Or(call.Timeout, router.DefaultTimeout))
+				call.Finish(command.Unknown)
+				lastEnded = time.Now()
+			case <-time.After(window):
+			}
+		}
+		if lasted := lastEnded.Sub(arrivedBy).Round(100 * time.Millisecond); lasted != window {
+			t.Fatalf("the write was submitted for %v", lasted)
+		}
+		c.script("STOCK.GET k => -TRYAGAIN")
+		for range 12 {
+			s.tick(1)
+			time.Sleep(s.heard.Reading().Period())
+		}
+		next(t, held).Finish(command.Stale)
+		time.Sleep(time.Millisecond)
+		c.send("STOCK.GET k")
+		f.finish(next(t, held))
+		c.expect("[0 0]")
+	})
+}
+
+// A first copy may lie in the log of a range that has no majority, and is then applied when that returns.
+func TestKnownIssueAnOldWriteIsStaleThoughItsRangeHasNotSpoken(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		f := new(fake)
+		s, held := serve(t, f, Config{Timeout: testTimeout}), f.hold(func(*command.Call) bool { return true })
+		s.heard.Hear(s.heard.Reading().WithWindow(ticks.MinWindow))
+		s.tick(0)
+		c := s.dial(t)
+		c.send("STOCK.ADD k -1 sale")
+		call := next(t, held)
+		time.Sleep(2 * ticks.MinWindow)
+		call.Finish(command.Unavailable)
+		var shown error
+		if c.reply() == "-STALE" {
+			shown = errors.New("the answer is STALE")
+		}
+		knownissue.Expect(t, "stale-write-applies-later", shown)
 	})
 }
 

@@ -128,6 +128,9 @@ type keyQueue struct {
 	due       time.Time
 	login     *auth.Session
 	firstTask *task // to be prefetched
+	cameBy    gate.Arrival
+	// settlesBy is when the reply to a write whose outcome is unknown is given at the latest; see awaitsSettling.
+	settlesBy time.Time
 
 	// The call's Commands and Results lie here, unless it has several.
 	oneCommand [1]command.Command
@@ -287,9 +290,9 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 		switch denied := tokens.on(q.login); {
 		case q.unknownBytes == 0:
 			q.inFlight, p.ready = 0, append(p.ready, q)
-		case denied == nil:
-			q.Timeout, calls = 0, append(calls, &q.Call) // nobody waits for it
-		case denied == auth.ErrUnsure:
+		case denied == nil && p.mayResubmit(q):
+			calls = append(calls, &q.Call)
+		case denied == nil, denied == auth.ErrUnsure:
 			p.again = append(p.again, q)
 		default:
 			p.stranded = true
@@ -302,7 +305,7 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 // Reads with no write between them see one state, so equal ones share a command.
 func (q *keyQueue) pack(now time.Time) {
 	clear(q.Commands)
-	q.login, q.firstTask = q.head.task.login, q.head.task
+	q.login, q.firstTask, q.cameBy = q.head.task.login, q.head.task, q.head.task.cameBy
 	q.Key, q.Commands, q.Credential = q.key, q.Commands[:0], q.login.Credential()
 	q.Nonce, q.Stamp, q.Resent = command.Nonce{}, q.head.task.stamp, false
 	q.Spent = command.Spent{}
@@ -391,7 +394,7 @@ func (p *pipeline) settle(q *keyQueue) {
 	}
 	switch {
 	case q.Status == command.Unknown && q.Writes():
-		q.tail, q.unknownBytes = nil, partBytes+q.Size()
+		q.tail, q.unknownBytes, q.settlesBy = nil, partBytes+q.Size(), p.now.Add(p.timeout/2)
 		q.leaveSlabs()
 		p.unknownBytes += q.unknownBytes
 		p.account.Force(q.unknownBytes) // it outlives its tasks
