@@ -6,8 +6,9 @@
 
 **Cause.** The transfer's record, and the other key's note of it, were forgotten after the window. The survivor never had either.
 
-**What was tried.** [The ticks now stand still](tail-misleads-the-mend.md) while the directory's leader sees a range without its majority, which mends a recovery that only comes late.
-It does not see every such range: it counts a node that it hears, even one that is back on an old folder and may not vote. And here the range kept its majority throughout, so [nothing is left to find](../forks-and-the-mend.md#what-stays).
-To stop the ticks for any absent replica would keep all ids for as long as a machine is dead. `larch recover` could at least say that its list is incomplete, and does not yet.
+**What was tried.** [The ticks now stand still](old-folder-lets-ticks-run.md) while a range has no majority, which mends a recovery that only comes late.
+But here the range kept its majority throughout, so [nothing is left to find](../forks-and-the-mend.md#what-stays).
+To stop the ticks for any absent replica would keep all ids for as long as a machine is dead.
+Nor can `larch recover` say when its list is incomplete: a survivor whose last entry is a day old may as well have followed an idle range. It calls all those keys at risk in either case.
 
 **Test.** The scenario `known-issue-long-absent-survivor-halves-transfer` is expected to fail.

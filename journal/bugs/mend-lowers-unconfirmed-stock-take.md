@@ -16,6 +16,6 @@ a second review showed that it sold stock twice. The entry has the time of the l
 
 The survivor has the same log in both, if the two fall within one tick. So the sale is made.
 
-**Not tried.** The repeat of such a stock-take could be answered `STALE` and not `OK`, which is true in both histories.
+**Not built.** The repeat of such a stock-take could be answered `STALE` and not `OK`. That would mend no count, and `OK` is true: the stock-take was applied in both histories. Only its order is unknown.
 
 **Tests.** `TestALateCopyOfAnEarlierStockTakeCancelsNoSale`. `TestKnownIssueALostSaleIsMadeOnTopOfALaterStockTakeOfTheTail` is expected to fail.

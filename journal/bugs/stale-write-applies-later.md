@@ -18,9 +18,18 @@ So each port holds the reply to an old write in doubt for about a second, while 
 
 **Not chosen.** To withhold the reply until the range has spoken would leave a caller of a node that is cut off without any.
 
-**What remains.** A Redis or gRPC caller that has sent copies to two nodes can get `STALE` from one that stood still for the window, while the other's copy is in doubt. That copy
-can still apply only if the ticks stood still too.
-They now do [whenever a range lacks its majority](tail-misleads-the-mend.md), so this is easier to meet than in 377cd68f: an independent review showed it in 3 runs of 3, with a window of 3 s.
-We kept the standstill, since the bug that it mends leaves half a transfer unlisted, and needs no paused node. A cure would have the port read the directory before it says `STALE`, and say `UNKNOWN` while the horizon has not passed the write's arrival. It is not built.
+**A regression, and its fix.** A node that has stood still for the window says `STALE` by its own clock, while another node's connection may still be submitting a first copy. The horizon refused that copy,
+until the ticks were made to [stand still whenever a range lacks its majority](tail-misleads-the-mend.md). An independent review then had the sale applied 2.6 s after its `STALE`, in 3 runs of 3 with a window of 3 s.
+A connection now stops submitting a write once it has held that for the window, and goes on only when the horizon has passed its stamp. The key stays held on that connection meanwhile.
+
+**What remains.** A first copy that lies in the log of a range without a majority is applied when that returns, whatever another node has said. 377cd68f does the same. It takes a node that stands still for the window, and a range that is down for as long.
+
+| Option | Why not |
+|---|---|
+| Read the key before saying `STALE`, and say `UNKNOWN` if that fails | A node that has just woken, with a backlog of thousands, would say `UNKNOWN` for healthy ranges too. A caller who then repeats counts twice, which is worse and far likelier. A gRPC call that is refused at its headers has no key to read. |
+| Say `STALE` only once the horizon has passed the write's arrival | With a window of a few seconds, the horizon trails by more than the window. A node that has stood still knows no tick of the arrival either. |
+
+Neither was built.
 
 **Tests.** `TestAnOldWriteIsNotStaleWhileACopyOfItMayYetApply`, `TestAWriteThatWasInDoubtThroughAPauseOfTheWindowGetsItsRangesWord`, and the story "unknown, then stale" of `TestAnErrorSpeaksForEveryAttempt`.
+`TestAWriteInDoubtIsNotSubmittedAfterTheWindowWhileTheTicksStandStill` has the regression. `TestKnownIssueAnOldWriteIsStaleThoughItsRangeHasNotSpoken` is expected to fail.

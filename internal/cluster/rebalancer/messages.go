@@ -29,6 +29,9 @@ const (
 	// A node of format 10 ignores these two.
 	askReady  // rangeID, role (take, or lead): you are about to become its voter, or its leader too
 	readiness // rangeID, yes (I am ready for that)
+
+	// A node of format 11 ignores this one.
+	lacksLeader // rangeID: to the directory's nodes, from a voter that has long had no leader
 )
 
 // role is a node's part in a move or a transfer.
@@ -134,5 +137,7 @@ func (s *Rebalancer) handle(from keyspace.NodeID, m message) {
 		s.merger.hearFigures(m)
 	case missing:
 		s.registrar.suspect(m.node)
+	case lacksLeader:
+		s.leaderless.hear(from, m.rangeID)
 	}
 }

@@ -127,6 +127,8 @@ type Rebalancer struct {
 	merger    merger
 	verifier  verifier
 	registrar registrar
+
+	leaderless leaderless
 }
 
 // New returns a Rebalancer that has registered with Mux and does nothing until Start.
@@ -143,6 +145,7 @@ func New(cfg Config) *Rebalancer {
 	s.merger = merger{Rebalancer: s, pairs: map[keyspace.RangeID]*pair{}}
 	s.verifier = verifier{Rebalancer: s}
 	s.registrar = registrar{Rebalancer: s, suspects: map[keyspace.NodeID]suspicion{}}
+	s.leaderless.Rebalancer = s
 	cfg.Mux.Handle(peer.Placement, s.receive)
 	return s
 }
@@ -206,7 +209,8 @@ func (s *Rebalancer) quiet(now host.Stats) bool {
 	return s.view != nil && s.view.Fleet == s.cfg.Directory.Fleet() &&
 		s.receiver.current.Ability == s.cfg.Governor.Outcome().Ability &&
 		now.Replicas == then.Replicas && now.Leaders == then.Leaders && now.Reads+now.Writes < then.Reads+then.Writes+few &&
-		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves) == 0 && !s.splitter.wanted && s.followsRules
+		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves)+len(s.leaderless.since) == 0 &&
+		!s.splitter.wanted && s.followsRules
 }
 
 // round looks at everything afresh, and starts what is needed, the most pressing first.
@@ -217,6 +221,7 @@ func (s *Rebalancer) round() {
 	s.view = s.nodePool.buildView()
 	s.publish(led)
 	s.registrar.round()
+	s.leaderless.round(replicas)
 	s.splitter.trying, s.followsRules = false, true
 	if len(led) == 0 || len(s.view.Sets) == 0 {
 		s.mover.plans = nil

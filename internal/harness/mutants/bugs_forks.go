@@ -43,6 +43,9 @@ var _ = register([]bug{
 	{name: "ranges-forget-before-recovery", edits: []edit{
 		{"server/core/carts.go", " && !m.seesRangeWithoutMajority()", ""},
 	}},
+	{name: "old-folder-lets-ranges-forget", edits: []edit{
+		{"server/core/carts.go", "!m.rebalancer.HearsOfLeaderlessRange()", "true"},
+	}},
 	{name: "disowned-part-sale-repeats-as-ok", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/receipts.go", "q.Sale = 0 //", "//"},
 	}},

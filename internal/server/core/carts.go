@@ -57,10 +57,12 @@ func (m *Member) learnOfMend() {
 // keepsTicks reports whether the node is to advance the ticks. They stand still from the loss of a range's majority
 // until any recovery has been mended. So no range forgets a cart of which that one may have lost a part.
 func (m *Member) keepsTicks() bool {
-	return m.leadsDirectory() && !m.Directory.RecoveryIsUnfinished() && !m.seesRangeWithoutMajority()
+	return m.leadsDirectory() && !m.Directory.RecoveryIsUnfinished() && !m.seesRangeWithoutMajority() &&
+		!m.rebalancer.HearsOfLeaderlessRange()
 }
 
 // seesRangeWithoutMajority reports whether most voters of some range are silent neighbours, or have been given up.
+// It covers a range none of whose replicas is running, so that none can say that it has no leader.
 func (m *Member) seesRangeWithoutMajority() bool {
 	absent := m.Silent()
 	for _, n := range m.Directory.Fleet().Nodes {
