@@ -79,7 +79,8 @@ func withSettlements(rows iter.Seq2[Row, error], settlements []*larchpb.Settleme
 }
 
 // takeCut asks one node after another, until one gives a definite answer or the time is up. A node that is cut off
-// from its peers can take the default timeout to say so. A second node is therefore asked unless a limit was given.
+// from its peers can take the default timeout to say so. A second node is therefore asked even after that, or, if a
+// limit was given, beside the first once half of it has passed.
 func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*larchpb.CutResponse, error) {
 	timeout, deadline := c.timeFor(ctx)
 	giveUpAt := c.runtime.Now() + timeout
@@ -89,8 +90,20 @@ func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*lar
 	if deadline == 0 && c.timeoutGiven {
 		defer time.AfterFunc(timeout, cancel).Stop()
 	}
+	var halfTime <-chan time.Time
+	if deadline != 0 || c.timeoutGiven {
+		halfTime = time.After(timeout / 2)
+	}
+	answers := make(chan cutAnswer, 2) // no more are ever awaited
 	for attempt, candidates := 1, c.seeds; ; attempt++ {
-		node, cut, err := c.askForCut(attempts, candidates, request)
+		candidates = c.beginCut(attempts, candidates, request, answers)
+		var answer cutAnswer
+		select {
+		case answer = <-answers:
+		case <-halfTime:
+			continue
+		}
+		cut, err := answer.cut, answer.err
 		failure := &Error{Op: opNames[command.ScanAt], Key: string(request.GetStart()), detail: status.Convert(err).Message()}
 		switch code := status.Code(err); {
 		case err == nil:
@@ -108,10 +121,6 @@ func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*lar
 		case attempts.Err() != nil || attempt > 1 && c.runtime.Now() > giveUpAt:
 			failure.Err, failure.cause = ErrTryAgain, ctx.Err()
 		default:
-			others := slices.DeleteFunc(shuffledMembers(node), func(addr string) bool { return addr == node.Addr })
-			if candidates = others[:min(len(others), maxCandidates)]; len(candidates) == 0 {
-				candidates = c.seeds
-			}
 			sleep(attempts, refreshGap)
 			continue
 		}
@@ -119,20 +128,37 @@ func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*lar
 	}
 }
 
-// askForCut asks the candidate that is the quickest to say that it is of the Client's cluster. It returns that node, if
-// there was one, also with an error.
-func (c *Client) askForCut(
-	ctx context.Context, candidates []string, request *larchpb.CutRequest,
-) (seeds.Seed, *larchpb.CutResponse, error) {
+type cutAnswer struct {
+	cut *larchpb.CutResponse
+	err error
+}
+
+// beginCut asks the candidate that is the quickest to say that it is of the Client's cluster, and puts one answer on
+// the channel. It returns the candidates for the next attempt.
+func (c *Client) beginCut(
+	ctx context.Context, candidates []string, request *larchpb.CutRequest, answers chan<- cutAnswer,
+) (next []string) {
 	ctx, cancel := context.WithTimeout(ctx, longestPage)
-	defer cancel()
 	node, err := seeds.Find(ctx, candidates, c.cluster, c.clusterAt)
-	if err != nil {
-		return node, nil, err
+	go func() {
+		defer cancel()
+		answer := cutAnswer{err: err}
+		if err == nil {
+			answer.cut, answer.err = c.askForCut(ctx, node.Addr, request)
+		}
+		answers <- answer
+	}()
+	others := slices.DeleteFunc(shuffledMembers(node), func(addr string) bool { return addr == node.Addr })
+	if len(others) == 0 {
+		return c.seeds
 	}
-	conn, err := c.connect(node.Addr)
+	return others[:min(len(others), maxCandidates)]
+}
+
+func (c *Client) askForCut(ctx context.Context, addr string, request *larchpb.CutRequest) (*larchpb.CutResponse, error) {
+	conn, err := c.connect(addr)
 	if err != nil {
-		return node, nil, err
+		return nil, err
 	}
 	defer conn.Close()
 	// The connection fails after pageTimeout of silence, and a cut of many ranges can take longer. So the node is
@@ -142,6 +168,5 @@ func (c *Client) askForCut(
 			_, _ = c.page(ctx, conn, math.MaxInt64) // a failure of the connection ends the cut too
 		}
 	}()
-	cut, err := larchpb.NewLarchClient(conn).Cut(c.withToken(ctx), request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
-	return node, cut, err
+	return larchpb.NewLarchClient(conn).Cut(c.withToken(ctx), request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
 }

@@ -24,7 +24,7 @@ That refusal was final at first, so one node that was cut off, and had an old ti
 If the first write after such an idle spell met a frozen node, its repeats kept the false date, and it ended as unknown. A repeat may not take a truer date, since the first copy could then come late and count twice.
 So a package hears a tick before a write whenever its last is a minute old, which is the default period. That costs a round trip after a minute without writes.
 We first went by the window's own period. With a window of 10 s, nearly every write of a quiet till then took two round trips, and an earlier review's script could no longer get its first copy out before a cut.
-**So with a window of under ten minutes, such a write can still end as unknown.**
+A minute was [too long for a short window](bugs/postdated-copy-counts-twice.md), so it is now seven ticks if that is less. **With a window of under five minutes, such a write can still end as unknown.**
 
 **Cost.** One run of `make bench-sdk`, on three busy cores, gave these medians for the package over its bare library: 1.10, 1.13 and 0.98 for one write at a time in Python, asyncio and TypeScript,
 and 1.00, 1.00 and 1.06 for batches of writes. The manual's figures from before are 1.01, 1.00 and 1.14, and 1.04, 1.01 and 1.10. Single pairs ranged from 0.5 to 1.8, so a cost of a tenth would not show.

@@ -77,7 +77,7 @@ func (c *feedFollowCmd) chooseOutput() (output, error) {
 // follow delivers the events after a cursor, or from now if that is empty, until ctx ends.
 func (c *feedFollowCmd) follow(ctx context.Context, cursor string) (err error) {
 	if cursor != "" {
-		if err := c.repeatLastBatch(ctx); err != nil && ctx.Err() == nil {
+		if err := c.repeatLastBatch(ctx, cursor); err != nil && ctx.Err() == nil {
 			return err
 		} else if err != nil {
 			return nil // an interrupt is no failure, and the batch is still kept
@@ -90,7 +90,7 @@ func (c *feedFollowCmd) follow(ctx context.Context, cursor string) (err error) {
 			return err
 		}
 	}
-	for err = c.save(cursor); err == nil && ctx.Err() == nil; {
+	for err = c.save(cursor, cursor); err == nil && ctx.Err() == nil; {
 		if c.isToStream() && readerLeavesWithin(0) {
 			return errReaderLeft
 		}
@@ -183,12 +183,20 @@ func (c *feedFollowCmd) savedCursor() (string, error) {
 	return text, nil
 }
 
-func (c *feedFollowCmd) save(cursor string) error {
+// save replaces one cursor by the next.
+func (c *feedFollowCmd) save(cursor, next string) error {
 	if c.CursorFile == "" {
 		return nil
 	}
-	return writeWhole(c.CursorFile, func(w io.Writer) error {
-		_, err := fmt.Fprintln(w, cursor)
+	if err := c.noteOwnCursors(cursor, next); err != nil {
+		return err
+	}
+	return writeText(c.CursorFile, next+"\n")
+}
+
+func writeText(path, text string) error {
+	return writeWhole(path, func(w io.Writer) error {
+		_, err := io.WriteString(w, text)
 		return err
 	})
 }
@@ -218,7 +226,7 @@ func (c *feedFollowCmd) deliverNext(ctx context.Context, cursor string) (next st
 	case err != nil || next == cursor:
 		return cursor, err
 	}
-	return next, c.save(next)
+	return next, c.save(cursor, next)
 }
 
 // deliver returns once a batch's lines have arrived.
@@ -230,41 +238,12 @@ func (c *feedFollowCmd) deliver(ctx context.Context, lines []byte) error {
 	if err := c.output.deliver(ctx, lines); err != nil || !c.isToStream() {
 		return err
 	}
-	return writeWhole(c.lastBatchFile(), func(w io.Writer) error {
-		_, err := w.Write(lines)
-		return err
-	})
+	return writeText(c.lastBatchFile(), string(lines))
 }
 
 func (c *feedFollowCmd) isToStream() bool {
 	_, is := c.output.(stream)
 	return is
-}
-
-func (c *feedFollowCmd) lastBatchFile() string { return c.CursorFile + ".last" }
-
-// repeatLastBatch delivers the lines that the last run's reader may have lost.
-func (c *feedFollowCmd) repeatLastBatch(ctx context.Context) error {
-	lines, err := os.ReadFile(c.lastBatchFile())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if !bytes.HasSuffix(lines, []byte("\n")) {
-		return fmt.Errorf("%s does not hold the lines of a follower; move it away", c.lastBatchFile())
-	}
-	if err := c.output.deliver(ctx, lines); err != nil || c.isToStream() {
-		return err
-	}
-	return c.forgetLastBatch()
-}
-
-func (c *feedFollowCmd) forgetLastBatch() error {
-	if err := os.Remove(c.lastBatchFile()); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 // linesOf returns a line for each event.

@@ -36,7 +36,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Carts that fall due in a crowd expire late](crowd-of-carts-expires-late.md)
 - [Long carts that expire together take a small node beyond `--memory`](expiring-long-carts-overruns-memory.md)
-- [Ending an order with hundreds of part sales takes a node beyond `--memory`](long-order-overruns-memory.md)
 - [A node that fell back to its old machine made a majority with an excused one](fall-back-past-excuse.md)
 - [A fast crystal ended a long hold early](fast-oscillator-ends-hold.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](fork-at-own-address.md)
@@ -697,6 +696,11 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [A follower's kept batch overwrote counts that had been read afresh](kept-batch-overwrites-fresh-counts.md)
+- [Ending an order with hundreds of part sales took a node beyond `--memory`](long-order-overruns-memory.md)
+- [Ranges forgot carts before a late recovery, if a lost node was back on an old folder](old-folder-lets-ticks-run.md)
+- [A copy that was dated ahead became valid once its id had been forgotten](postdated-copy-counts-twice.md)
+- [One silent name server locked the packages out of a healthy cluster](slow-lookups-lock-packages-out.md)
 - [A backup of 35 MiB could not be restored onto the disk that it came from](splits-multiply-restore.md)
 - [A restore took 90 times its data in memory](restore-overruns-memory.md)
 - [Abandoned carts expired ever later beside many idle ranges](steady-carts-expire-ever-later.md)
@@ -705,6 +709,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
 - [A repair made a node without a region a voter](repair-votes-without-region.md)
+- [With TLS, a name whose first address refused crashed Node.js](tls-with-two-addresses-crashes-node-js.md)
 - [The wait passed while ranges had no copy in the second region](wait-passes-with-one-region.md)
 - [The admin client judged a removal by a part of the fleet](client-judges-part-of-fleet.md)
 - [The survival of a zone was one flag for the whole fleet](zone-survival-was-one-flag.md)

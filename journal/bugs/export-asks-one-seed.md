@@ -14,4 +14,6 @@ And that node took 10 s to give up, which is the client's whole timeout, so ther
 
 **Cost.** An export of a range that has no majority fails after 20 s, where it took 10.
 
-**Not tried.** A seed that is cut off from its peers takes the same path, but has no test.
+**With a time limit.** An independent review of the clients found that a `Snapshot` with `WithTimeout(5s)` failed 4 times in 12 beside a node that was cut off, since the first attempt took all the time.
+Under a limit, a second node is now asked beside the first once half of it has passed. The first is not cancelled, since a sound cut of many ranges may need the whole limit.
+The test is `TestASnapshotAsksAgainWithinItsTimeoutBesideANodeThatIsStuck`.

@@ -38,20 +38,25 @@ func TestARepeatHasTheDateOfItsFirstCopy(t *testing.T) {
 }
 
 func TestAWriteAfterAnIdleSpellIsNotDatedAheadOfTicksThatHaveStoodStill(t *testing.T) {
-	eachForm(t, func(t *testing.T, f form) {
-		const idle = 61 * time.Second
-		t.Parallel()
-		s := startScripted(t, 1, inTurn(":1"))
-		d := f.start(t, settings{Addresses: s.addresses})
-		d.expect(add, result(1))
-		time.Sleep(idle)
-		d.expect(add, result(1))
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if ahead := s.dates[1] - firstTick; ahead >= idle.Milliseconds() {
-			t.Errorf("the write is dated %d ms ahead", ahead)
-		}
-	})
+	t.Parallel()
+	for window, idle := range map[time.Duration]time.Duration{time.Hour: 61 * time.Second, 10 * time.Second: 8 * time.Second} {
+		t.Run(window.String(), func(t *testing.T) {
+			eachForm(t, func(t *testing.T, f form) {
+				t.Parallel()
+				s := startScripted(t, 1, inTurn(":1"))
+				s.idWindowMs.Store(window.Milliseconds())
+				d := f.start(t, settings{Addresses: s.addresses})
+				d.expect(add, result(1))
+				time.Sleep(idle)
+				d.expect(add, result(1))
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				if ahead := s.dates[1] - firstTick; ahead >= idle.Milliseconds() {
+					t.Errorf("the write is dated %d ms ahead", ahead)
+				}
+			})
+		})
+	}
 }
 
 func TestANodeThatDatesNoWritesIsUsedAllTheSame(t *testing.T) {

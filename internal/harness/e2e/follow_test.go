@@ -73,10 +73,20 @@ func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
 		awaitCursor()
 		must(t, follower.Process.Signal(os.Interrupt))
 		must(t, follower.Wait())
-		_, reader = follow()
+		follower, reader = follow()
 		expect(reader, "second")
 		c.send("STOCK.ADD", kind, 1, "third")
 		expect(reader, "third")
+
+		// Whoever starts a new feed has read the counts afresh, and the kept batch is older than those.
+		awaitCursor()
+		must(t, follower.Process.Signal(os.Interrupt))
+		must(t, follower.Wait())
+		c.send("STOCK.ADD", kind, 1, "unseen")
+		must(t, os.WriteFile(file, []byte(c.send("FEED.START", kind, kind+"0")), 0o600))
+		c.send("STOCK.ADD", kind, 1, "fourth")
+		_, reader = follow()
+		expect(reader, "fourth")
 	}
 }
 

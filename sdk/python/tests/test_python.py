@@ -1,6 +1,7 @@
 """What only Python has. The tests in sdk/test run this file, with a cluster's addresses in SDK_ADDRESSES."""
 
 import asyncio
+import itertools
 import os
 import pickle
 import socket
@@ -167,6 +168,20 @@ class PythonTest(unittest.TestCase):
         self.assertLessEqual(len(asked), 2)
         with larchkv.Client(f"node.test:{port}", timeout=60) as larch:
             self.assertEqual(larch.stock_get(self.key).on_hand, 0)
+
+    def test_a_name_that_was_found_serves_while_its_next_lookup_hangs(self) -> None:
+        look_up, released, lookups = socket.getaddrinfo, threading.Event(), itertools.count()
+
+        def resolver(host: str, *more: Any, **options: Any) -> Any:
+            if host == "node.test" and next(lookups) > 0:
+                released.wait(120)
+            return look_up("127.0.0.1", *more, **options)
+
+        self.enterContext(unittest.mock.patch("socket.getaddrinfo", resolver))
+        self.addCleanup(released.set)
+        with larchkv.Client(f"node.test:{ADDRESSES.rpartition(':')[2]}", timeout=30) as larch:
+            self.assertEqual(larch.stock_get(self.key).on_hand, 0)
+        self.assertGreater(next(lookups), 1)
 
     def test_a_silent_address_of_a_name_is_passed_over(self) -> None:
         port = int(ADDRESSES.rpartition(":")[2])

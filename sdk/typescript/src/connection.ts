@@ -1,6 +1,7 @@
 /** A connection to one node, which many calls share. It never reconnects, and never sends anything twice. */
 
 import {subscribe, unsubscribe} from "node:diagnostics_channel";
+import {once} from "node:events";
 import {connect, type LookupFunction, type Socket} from "node:net";
 import type {ConnectionOptions} from "node:tls";
 import {createClient, ErrorReply, RESP_TYPES} from "@redis/client";
@@ -115,6 +116,8 @@ export class Connection {
 
   /** Connects, and presents the token. */
   async open(limits: Limits): Promise<void> {
+    // A socket that turns to its host's next address gets a new handle, and TLS would go on to use the closed one.
+    if (this.#tcp?.connecting) await this.#one(once(this.#tcp, "connect"), limits);
     const [connected, socket] = withSocket(() => this.#redis.connect());
     this.#tcp ??= socket;
     await this.#one(connected, limits);

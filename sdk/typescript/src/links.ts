@@ -4,8 +4,10 @@ import type {Address, Connection} from "./connection.js";
 
 // Writes share a date for this long, which spares a busy connection most of the commands that give one.
 const DATE_LASTS_MS = 100;
-// A cluster ticks this often, unless its id window is under ten minutes.
-const TICK_LASTS_MS = 60_000;
+// A date is ahead by whatever time the ticks have lost since one was heard, and hides as much of a copy's delay.
+// Ids are kept for seven tenths of a window more than need be, and for 3.5 s at least, so a tick lasts no longer.
+// It lasts for a minute at most, which is how often a cluster ticks by default.
+const TICK_LASTS_WINDOWS = 0.7, SHORTEST_TICK_MS = 3500, LONGEST_TICK_MS = 60_000;
 // A node that has refused everything for this long may be cut off, and a new connection may reach another.
 const LONGEST_REFUSAL_MS = 1000;
 
@@ -21,6 +23,7 @@ export class Link {
   #dateLastsUntil = -Infinity;
   #tick: number | undefined;
   #tickHeardAt = 0;
+  #tickLastsMs = SHORTEST_TICK_MS;
   #refusingSince: number | undefined;
 
   constructor(readonly address: Address, readonly connection: Connection) {}
@@ -31,9 +34,14 @@ export class Link {
     this.#tickHeardAt = performance.now();
   }
 
-  /** Reports whether the ticks may have lost so much time since the last that a node would refuse a date. */
+  /** Takes the id window that the node has just told. */
+  hearIdWindow(windowMs: number): void {
+    this.#tickLastsMs = Math.min(Math.max(TICK_LASTS_WINDOWS * windowMs, SHORTEST_TICK_MS), LONGEST_TICK_MS);
+  }
+
+  /** Reports whether the ticks may have lost so much time since the last that a date would be false. */
   hasOldTick(): boolean {
-    return this.#tick !== undefined && performance.now() - this.#tickHeardAt > TICK_LASTS_MS;
+    return this.#tick !== undefined && performance.now() - this.#tickHeardAt > this.#tickLastsMs;
   }
 
   /** Estimates the tick at a time of `performance.now`. */

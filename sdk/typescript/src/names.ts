@@ -2,6 +2,13 @@
 
 import dns, {type LookupAddress} from "node:dns";
 import type {LookupFunction} from "node:net";
+import {setTimeout as sleep} from "node:timers/promises";
+
+/**
+ * A host that has been found before waits so long for a new lookup, and then goes by the last. A silent name server
+ * can make every lookup take longer than any attempt may.
+ */
+const LOOKUP_GRACE_MS = 250;
 
 /** Returns the items in random order. */
 export function shuffled<T>(items: readonly T[]): T[] {
@@ -15,7 +22,8 @@ export class Names {
 
   /** Gives a socket its host's IP addresses in random order, so that a retry may reach another of the host's nodes. */
   readonly lookup: LookupFunction = (host, options, done) => {
-    this.#lookUp(host).then(found => {
+    const fresh = this.#lookUp(host), last = this.#found.get(host);
+    (last ? Promise.race([fresh, sleep(LOOKUP_GRACE_MS, last, {ref: false})]) : fresh).then(found => {
       const all = shuffled(found);
       if (options.all || !all[0]) done(null, all);
       else done(null, all[0].address, all[0].family);

@@ -280,6 +280,7 @@ export class Nodes {
     }
     const tick = /larch_tick:(\d+)/.exec(info)?.[1];
     if (tick) link.hearTick(Number(tick));
+    link.hearIdWindow(Number(idWindowMs));
     return {clusterId, idWindowMs: Number(idWindowMs), nodes: /larch_nodes:(\S+)/.exec(info)?.[1]?.split(",") ?? []};
   }
 }

@@ -2,10 +2,11 @@
 
 import assert from "node:assert/strict";
 import {randomUUID} from "node:crypto";
+import dns from "node:dns";
 import {createRequire} from "node:module";
 import {test} from "node:test";
 import {runInNewContext} from "node:vm";
-import {Client, commands, InvalidError} from "larchkv";
+import {Client, commands, InvalidError, LarchError} from "larchkv";
 
 const addresses = process.env.SDK_ADDRESSES;
 const larch = new Client(addresses); // It is never closed, and must not keep the process running.
@@ -80,4 +81,25 @@ test("a new connection builds no class of the library's, which would keep the ev
   const builds = t.mock.method(library, "attachConfig");
   await new Client(addresses.replace("127.0.0.1", "localhost")).stockGet("k");
   assert.equal(builds.mock.callCount(), 0);
+});
+
+test("a name that was found serves while its next lookup hangs", async t => {
+  const lookups = t.mock.method(dns, "lookup", (_host, _options, done) => {
+    if (lookups.mock.callCount() === 0) setImmediate(done, null, [{address: "127.0.0.1", family: 4}]);
+  });
+  const named = new Client(`node.test:${addresses.split(":").at(-1)}`, {timeoutMs: 30_000});
+  assert.equal((await named.stockGet(randomUUID())).onHand, 0n);
+  assert.equal(lookups.mock.callCount(), 2);
+  named.close();
+});
+
+// The node has no TLS, so each call fails. Node.js crashed if TLS was begun before the socket had found its address.
+test("a name with an address that refuses does not crash a client with TLS", async t => {
+  const found = [{address: "127.0.0.1", family: 4}, {address: "127.0.0.2", family: 4}];
+  t.mock.method(dns, "lookup", (_host, _options, done) => setImmediate(done, null, found));
+  await Promise.all(Array.from({length: 20}, async () => {
+    const secure = new Client(`node.test:${addresses.split(":").at(-1)}`, {tls: {}, timeoutMs: 500});
+    await assert.rejects(secure.stockGet("k"), LarchError);
+    secure.close();
+  }));
 });

@@ -9,8 +9,10 @@ from ._io import Address, Connection
 
 # Writes share a date for this long, which spares a busy connection most of the commands that give one.
 DATE_LASTS_SECONDS = 0.1
-# A cluster ticks this often, unless its id window is under ten minutes.
-TICK_LASTS_SECONDS = 60.0
+# A date is ahead by whatever time the ticks have lost since one was heard, and hides as much of a copy's delay.
+# Ids are kept for seven tenths of a window more than need be, and for 3.5 s at least, so a tick lasts no longer.
+# It lasts for a minute at most, which is how often a cluster ticks by default.
+TICK_LASTS_WINDOWS, SHORTEST_TICK_SECONDS, LONGEST_TICK_SECONDS = 0.7, 3.5, 60.0
 # A node that has refused everything for this long may be cut off, and a new connection may reach another.
 LONGEST_REFUSAL_SECONDS = 1.0
 
@@ -29,15 +31,20 @@ class Link:
         self.served_at = self._date_lasts_until = -math.inf
         self._tick: int | None = None
         self._tick_heard_at = 0.0
+        self._tick_lasts_seconds = SHORTEST_TICK_SECONDS
         self._refusing_since: float | None = None
 
     def hear_tick(self, tick: int) -> None:
         """Takes a tick that the node has just told."""
         self._tick, self._tick_heard_at = tick, time.monotonic()
 
+    def hear_id_window(self, seconds: float) -> None:
+        """Takes the id window that the node has just told."""
+        self._tick_lasts_seconds = min(max(TICK_LASTS_WINDOWS * seconds, SHORTEST_TICK_SECONDS), LONGEST_TICK_SECONDS)
+
     def has_old_tick(self) -> bool:
-        """Reports whether the ticks may have lost so much time since the last that a node would refuse a date."""
-        return self._tick is not None and time.monotonic() - self._tick_heard_at > TICK_LASTS_SECONDS
+        """Reports whether the ticks may have lost so much time since the last that a date would be false."""
+        return self._tick is not None and time.monotonic() - self._tick_heard_at > self._tick_lasts_seconds
 
     def tick_at(self, moment: float) -> int:
         """Estimates the tick at a time of `time.monotonic`."""

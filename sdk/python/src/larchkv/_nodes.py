@@ -316,6 +316,7 @@ class Nodes:
             link.hear_tick(int(tick[1]))
         nodes = re.search(r"larch_nodes:(\S+)", text(info))
         greeting = Greeting(int(cluster_id[1], 16), int(id_window_ms[1]) / 1000, nodes[1].split(",") if nodes else [])
+        link.hear_id_window(greeting.id_window)
         if self._cluster_id not in (None, greeting.cluster_id):
             raise OtherClusterError(f"{address} is of cluster {greeting.cluster_id:x}, not {self._cluster_id:x}")
         return greeting
