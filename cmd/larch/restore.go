@@ -105,8 +105,15 @@ func (c *restoreCmd) fill(ctx context.Context, backup recovery.Backup) error {
 	if cause := errors.Unwrap(err); errors.Is(cause, adminclient.ErrForbidden) {
 		// The nodes have taken no order from this caller, so the advice for nodes that stay frozen does not apply.
 		return fmt.Errorf("%w. Nothing was restored", cause)
+	} else if err != nil {
+		return err
 	}
-	return err
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if err := cluster.AwaitFormat(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "Some ranges may still apply the backup's format; see larch status --wait: %v.\n", err)
+	}
+	return nil
 }
 
 func (c *restoreCmd) printView(v restoreView) {

@@ -699,7 +699,9 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A follower's kept batch overwrote counts that had been read afresh](kept-batch-overwrites-fresh-counts.md)
 - [Ending an order with hundreds of part sales took a node beyond `--memory`](long-order-overruns-memory.md)
 - [Ranges forgot carts before a late recovery, if a lost node was back on an old folder](old-folder-lets-ticks-run.md)
+- [The last release's `larch recover` sold a cart twice in a cluster of format 12](old-recover-sells-twice.md)
 - [A copy that was dated ahead became valid once its id had been forgotten](postdated-copy-counts-twice.md)
+- [For half a second after a restore, ranges answered by their backup's format](restored-ranges-serve-by-old-rules.md)
 - [One silent name server locked the packages out of a healthy cluster](slow-lookups-lock-packages-out.md)
 - [A backup of 35 MiB could not be restored onto the disk that it came from](splits-multiply-restore.md)
 - [A restore took 90 times its data in memory](restore-overruns-memory.md)

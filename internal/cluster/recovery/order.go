@@ -3,6 +3,7 @@ package recovery
 import (
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -44,6 +45,9 @@ type Order struct {
 	Nonce  uint64 // of the freeze in which the node has reported
 	Range  keyspace.RangeID
 	Parcel []byte // see statedb.Intake
+
+	// IsOfFormat11 says that the command which sent the order is of format 11 or earlier. Its plans trust a log's tail.
+	IsOfFormat11 bool
 }
 
 // Append encodes o.
@@ -56,6 +60,9 @@ func (o Order) Append(b []byte) []byte {
 	}
 	if o.Step == Fill {
 		b = wire.Bytes(wire.Uint(wire.Fixed(b, o.Nonce), o.Range), o.Parcel)
+	}
+	if !o.IsOfFormat11 { // a node of that format reads no further
+		b = wire.Uint(b, formats.Latest)
 	}
 	return b
 }
@@ -73,6 +80,7 @@ func DecodeOrder(b []byte) (Order, error) {
 	if o.Step == Fill {
 		o.Nonce, o.Range, o.Parcel = in.Fixed(), keyspace.RangeID(in.Uint()), in.Bytes()
 	}
+	o.IsOfFormat11 = !in.More()
 	if o.Step < Excuse || o.Step > Fill {
 		in.Fail()
 	}

@@ -133,6 +133,19 @@ func TestAnOrderBindsOnlyTheProcessThatReported(t *testing.T) {
 	must(t, nodes.Send(present, freeze))
 }
 
+func TestTheLastReleasesRecoverFreezesNoNodeOfALaterFormat(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 1, Replicas: 1})
+	client := adminclient.New(c.Addrs())
+	defer client.Close()
+	nodes := client.Everyone(t.Context(), true)
+	reports := awaitReport(t, nodes, func(r *recovery.Report) bool { return r.Running })
+	err := nodes.Send(reports, order(recovery.Order{Step: recovery.Freeze, IsOfFormat11: true}))
+	if err == nil || !strings.Contains(err.Error(), "own release") {
+		t.Errorf("the order is answered with %v", err)
+	}
+}
+
 func TestAPlanAndAReportMayBeLargerThanAnyMessage(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 1, Replicas: 1})

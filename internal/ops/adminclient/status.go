@@ -39,6 +39,7 @@ type Status struct {
 	RuleObstacle string `json:"rule_obstacle,omitempty"`
 
 	rearranging []keyspace.Span // has every key of the ranges that Rearranging counts
+	switching   error           // names the nodes whose ranges have yet to take the cluster's format, if any
 }
 
 // NodeStatus is a node in a Status. Of one that is not live, only the directory's entry is known.
@@ -179,6 +180,7 @@ func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), IDWindow: r.window, Troubled: []Trouble{}, Problems: r.problems(views)}
 	upgrade := r.upgrade()
 	s.Format, s.Warnings = upgrade.active.Number(), append(r.warnings(), upgrade.warnings()...)
+	s.switching = upgrade.switching(upgrade.active)
 	s.History, s.Warnings = r.history(), append(s.Warnings, r.historyWarnings()...)
 	s.Warnings = append(s.Warnings, r.zoneWarnings()...)
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
@@ -370,7 +372,7 @@ func (c *Client) AwaitWhole(ctx context.Context) error {
 				return fmt.Errorf("n%d: %s", n.ID, n.Note)
 			}
 		}
-		if err := untroubled(s); err != nil {
+		if err := cmp.Or(untroubled(s), s.switching); err != nil {
 			return err
 		}
 		if spread {
@@ -387,6 +389,11 @@ func (c *Client) AwaitWhole(ctx context.Context) error {
 		spread = err == nil
 		return cmp.Or(err, followsRules(s), errors.New("the nodes have yet to be asked again"))
 	})
+}
+
+// AwaitFormat waits until every range applies the cluster's format. One that has been restored begins in its backup's.
+func (c *Client) AwaitFormat(ctx context.Context) error {
+	return c.await(ctx, func(s *Status) error { return s.switching })
 }
 
 func untroubled(s *Status) error {

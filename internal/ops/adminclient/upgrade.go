@@ -56,6 +56,11 @@ func (u upgrade) remaining(to formats.Version) error {
 	if open := u.nodesWhose(func(b *adminpb.Build) bool { return b.GetFolder() < uint32(to) }); len(open) > 0 {
 		return fmt.Errorf("the data folder has yet to be upgraded on %s", someNames(open))
 	}
+	return u.switching(to)
+}
+
+// switching names the nodes that have ranges of an earlier version, or returns nil if there is none.
+func (u upgrade) switching(to formats.Version) error {
 	isBehind := func(b *adminpb.Build) bool { return b.GetActive() < uint32(to) || b.GetReplicasToSwitch() > 0 }
 	if behind := u.nodesWhose(isBehind); len(behind) > 0 {
 		return fmt.Errorf("ranges have yet to switch on %s", someNames(behind))

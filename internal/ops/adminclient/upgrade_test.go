@@ -30,3 +30,17 @@ func TestStatusSaysWhichBuildCanBePutBack(t *testing.T) {
 		t.Errorf("the warnings are %q", w)
 	}
 }
+
+func TestAWaitLastsWhileRestoredRangesHaveYetToSwitch(t *testing.T) {
+	r := rosterOf(3)
+	for _, node := range r.present {
+		node.Build = &adminpb.Build{Newest: uint32(formats.V12), Target: uint32(formats.V12), Active: uint32(formats.V12)}
+	}
+	if err := r.status(nil, nil).switching; err != nil {
+		t.Errorf("with no range to switch: %v", err)
+	}
+	r.present[2].Build.ReplicasToSwitch = 1
+	if err := r.status(nil, nil).switching; err == nil || !strings.Contains(err.Error(), "n2") {
+		t.Errorf("with a range to switch on n2: %v", err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -118,6 +119,8 @@ func (c *Core) Obey(o recovery.Order) error {
 	err := c.mayRecover()
 	switch m := c.Member(); {
 	case err != nil:
+	case o.IsOfFormat11 && c.store.Format() >= formats.V12 && (o.Step == recovery.Freeze || o.Step == recovery.Prepare):
+		err = errors.New("this larch command is older than the cluster's format: use that of the nodes' own release")
 	case o.Step == recovery.Freeze:
 		err = c.freeze(o)
 	case o.Step == recovery.Excuse && m == nil:

@@ -3,10 +3,14 @@
 import assert from "node:assert/strict";
 import {randomUUID} from "node:crypto";
 import dns from "node:dns";
+import {once} from "node:events";
 import {createRequire} from "node:module";
+import {connect} from "node:net";
+import {pipeline} from "node:stream";
 import {test} from "node:test";
+import {createServer} from "node:tls";
 import {runInNewContext} from "node:vm";
-import {Client, commands, InvalidError, LarchError} from "larchkv";
+import {Client, commands, InvalidError} from "larchkv";
 
 const addresses = process.env.SDK_ADDRESSES;
 const larch = new Client(addresses); // It is never closed, and must not keep the process running.
@@ -93,13 +97,19 @@ test("a name that was found serves while its next lookup hangs", async t => {
   named.close();
 });
 
-// The node has no TLS, so each call fails. Node.js crashed if TLS was begun before the socket had found its address.
+// Node.js crashed if TLS was begun before the socket had found its address. A shared key stands in for certificates.
 test("a name with an address that refuses does not crash a client with TLS", async t => {
-  const found = [{address: "127.0.0.1", family: 4}, {address: "127.0.0.2", family: 4}];
+  const psk = Buffer.from("a key for this test"), common = {ciphers: "PSK", maxVersion: "TLSv1.2"};
+  const proxy = createServer({...common, pskCallback: () => psk}, secured => {
+    pipeline(secured, connect(Number(addresses.split(":").at(-1)), "127.0.0.1"), secured, () => undefined);
+  });
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  const found = [{address: "127.0.0.1", family: 4}, {address: "::1", family: 6}];
   t.mock.method(dns, "lookup", (_host, _options, done) => setImmediate(done, null, found));
-  await Promise.all(Array.from({length: 20}, async () => {
-    const secure = new Client(`node.test:${addresses.split(":").at(-1)}`, {tls: {}, timeoutMs: 500});
-    await assert.rejects(secure.stockGet("k"), LarchError);
+  const tls = {...common, pskCallback: () => ({psk, identity: "test"}), checkServerIdentity: () => undefined};
+  for (let i = 0; i < 20; i++) {
+    const secure = new Client(`node.test:${proxy.address().port}`, {tls, timeoutMs: 30_000});
+    assert.equal((await secure.stockGet(randomUUID())).onHand, 0n);
     secure.close();
-  }));
+  }
 });
