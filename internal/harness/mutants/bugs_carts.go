@@ -156,10 +156,10 @@ var _ = register([]bug{
 // These break the driver, and what lines do to rows and to full disks.
 var _ = register([]bug{
 	{name: "cart-new-leader-finds-no-work", edits: []edit{
-		{"routing/cartdriver/agenda.go", "if led.carts[name] == nil {", "if false {"},
+		{"routing/cartdriver/survey.go", "if led.carts[name] == nil {", "if false {"},
 	}},
 	{name: "cart-distant-expiry-is-lost", edits: []edit{
-		{"routing/cartdriver/agenda.go", "if s.Later != 0 {", "if false {"},
+		{"routing/cartdriver/survey.go", "u.from.OrEarlier(s.Later)", "u.from"},
 	}},
 	{name: "cart-stall-holds-up-expiries", edits: []edit{
 		{"routing/cartdriver/cart.go", "if c.parked > 0 {", "if false {"},

@@ -51,6 +51,27 @@ func (a *applier) leadCarts() {
 	a.carts = cartDuty{leading: true, span: a.machine.Meta().Range.Span, format: a.machine.Meta().Format}
 	a.machine.ReportCarts(true)
 	a.group.host.cfg.Carts.Lead(a.group.id, a.surveyCarts)
+	a.countCarts()
+}
+
+// countCarts completes the machine's tally in the background, if need be. Nothing but the gauges waits for that.
+func (a *applier) countCarts() {
+	h, count := a.group.host, a.machine.BeginCount()
+	if count == nil {
+		return
+	}
+	h.pools.count.Submit(sched.Func(func() {
+		if h.failed(count.Run(h.cfg.Runtime.Yield)) {
+			return
+		}
+		a.do(func() error {
+			if a.machine != nil {
+				a.machine.EndCount(count)
+				a.updateDriver()
+			}
+			return nil
+		})
+	}))
 }
 
 func (a *applier) resignCarts() {
@@ -120,11 +141,11 @@ func (a *applier) surveyCarts(scope carts.Scope, done func(carts.Survey)) {
 		if a.machine == nil {
 			return nil
 		}
-		surveyor, err := a.machine.Surveyor(scope)
-		if err != nil {
-			return err
+		surveyor, workers := a.machine.Surveyor(scope), h.pools.survey
+		if scope.IsBacklog {
+			workers = h.pools.backlog
 		}
-		h.pools.survey.Submit(sched.Func(func() {
+		workers.Submit(sched.Func(func() {
 			if survey, err := surveyor.Run(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
 				done(survey)
 			}

@@ -227,6 +227,8 @@ type pools struct {
 	fetch            sched.Pool // see coldRead
 	background       sched.Pool // measuring ranges
 	survey           sched.Pool // of carts, which must not wait behind a measuring to expire
+	backlog          sched.Pool // surveys of the past, for which the others must not wait
+	count            sched.Pool // of open carts, for the gauges
 	history          sched.Pool // reads of it and listings of holds, for which no write must wait
 	install          sched.Pool // on apply workers, new replicas would hold up every range
 }
@@ -243,6 +245,8 @@ func newPools(cfg *Config) pools {
 		fetch:            rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
 		background:       rt.Pool("background", 2),
 		survey:           rt.Pool("survey", 1),
+		backlog:          rt.Pool("backlog", 1),
+		count:            rt.LowPriorityPool("count", 1),
 		history:          rt.Pool("history", max(2, cfg.Cores/4)),
 		install:          rt.Pool("install", 2),
 	}

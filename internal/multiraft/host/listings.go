@@ -13,7 +13,7 @@ import (
 // its age shows that its caller may have gone. If the caller still waits, its router sends the listing again.
 const maxListingWait = time.Second
 
-// listingQueue has the listings of holds that read all of a range's open carts, which can take seconds each.
+// listingQueue has the listings of holds that search a range's carts. One takes a second if its key is in 300,000.
 //
 // Invariant: they occupy at most one of the history workers, of which there are at least two, and give it up after each
 // listing. So the feed, exports, backups and other reads never queue behind them.
@@ -45,10 +45,10 @@ func (q *listingQueue) submit(workers sched.Pool, listing func()) {
 	}))
 }
 
-// listHolds has another worker finish a listing of holds. One that reads all the range's carts waits for its turn,
+// listHolds has another worker finish a listing of holds. One that searches the range's carts waits for its turn,
 // and is refused if that comes too late, or once its deadline has passed.
 func (g *group) listHolds(read readindex.Read, page *apply.HoldsPage) {
-	if !page.ReadsAllCarts() {
+	if !page.SearchesCarts() {
 		g.readAside(read, page.Read)
 		return
 	}

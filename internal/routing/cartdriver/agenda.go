@@ -1,7 +1,6 @@
 package cartdriver
 
 import (
-	"cmp"
 	"container/heap"
 	"slices"
 	"strings"
@@ -10,18 +9,8 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
-// Most carts end long before their deadlines, so the driver keeps an appointment only for what is due soon.
-// Of all the others it knows only the earliest time in each range, and surveys the range shortly before that.
-const (
-	// lookahead is what counts as soon. A range whose carts keep expiring is surveyed a little more often.
-	lookahead = carts.Lookahead
-	// leastLead is how long a survey has at least, before the first appointment that it is to find.
-	leastLead = time.Second
-	// surveyGap is the least time until a range's next survey.
-	surveyGap = 250 * time.Millisecond
-	// appointmentBytes is about what an appointment takes in memory, besides its key.
-	appointmentBytes = 160
-)
+// appointmentBytes is about what an appointment takes in memory, besides its key.
+const appointmentBytes = 160
 
 // appointment is a subject that will be sent a command when it is due, or else its range's next survey, or its docket's turn.
 // It stays in its ledRange until the subject's next Update, so that no survey makes a second one meanwhile.
@@ -89,7 +78,7 @@ func (d *Driver) reschedule(led *ledRange, wanted carts.Appointment) {
 	switch {
 	case wanted.Due == 0:
 	case wanted.Key == "" || wanted.Due > d.now+lookahead || d.agenda.bytes >= room:
-		d.surveyBefore(led, wanted.Due)
+		d.surveyBefore(led, wanted.Time)
 	default:
 		d.agenda.add(d.appoint(led, wanted))
 	}
@@ -128,18 +117,6 @@ func (d *Driver) cancelAll(led *ledRange) {
 	}
 }
 
-// surveyBefore makes sure of a survey in time for something that falls due. Surveys read every open cart, and a node's take
-// turns, so one may need seconds. It gets a quarter of the time that is left, which keeps them apart when ttls are short.
-func (d *Driver) surveyBefore(led *ledRange, due time.Duration) {
-	lead := max(min(due-d.now, lookahead)/4, leastLead)
-	at, survey := max(due-lead, d.now+surveyGap), &led.survey
-	if survey.place == unscheduled || at < survey.Due {
-		d.agenda.remove(survey)
-		survey.Due = at
-		d.agenda.add(survey)
-	}
-}
-
 // keepAppointments begins what had fallen due by the last tick, as far as the pace and the memory allow.
 func (d *Driver) keepAppointments() {
 	for d.bytes.Load() <= d.cfg.MaxBytes/2 {
@@ -155,60 +132,4 @@ func (d *Driver) keepAppointments() {
 			d.sender.add(errand{appointment: a})
 		}
 	}
-}
-
-// firstName is before any other.
-const firstName = "\x00"
-
-// sweep has surveys look for all of a range's unsettled records, and for the appointments that were given up.
-func (d *Driver) sweep(led *ledRange) {
-	if !led.resigned {
-		led.sweepFrom, led.stalled = firstName, false
-		d.surveyBefore(led, d.now)
-	}
-}
-
-func (d *Driver) beginSurvey(led *ledRange) {
-	switch {
-	case led.stalled:
-	case led.surveying: // that one may have looked too early
-		d.surveyBefore(led, d.now)
-	default:
-		scope := carts.Scope{Before: d.now + lookahead, UnsettledFrom: led.sweepFrom, Limit: d.surveyLimit()}
-		led.surveying, led.sweepFrom = true, ""
-		led.scan(scope, func(s carts.Survey) { d.do(func() { d.endSurvey(led, s) }) })
-	}
-}
-
-// endSurvey takes a survey's findings. Updates may have overtaken them, which costs a needless command at worst.
-func (d *Driver) endSurvey(led *ledRange, s carts.Survey) {
-	if led.resigned {
-		return
-	}
-	d.mu.Lock()
-	led.tally.base = s.Base
-	d.mu.Unlock()
-	led.surveying = false
-	if rest := d.takeUnsettled(led, &s); rest != "" {
-		led.sweepFrom = cmp.Or(led.sweepFrom, rest) // unless another sweep has been asked for meanwhile
-		d.surveyBefore(led, d.now)
-	}
-	d.fillDocket(led, s.Soon)
-	if s.Later != 0 {
-		d.surveyBefore(led, s.Later)
-	}
-}
-
-// takeUnsettled makes an appointment for each unsettled record that is new to the driver. Its command will have the
-// range send an Update, with the record. It returns the name from which the sweep must go on, if any.
-func (d *Driver) takeUnsettled(led *ledRange, s *carts.Survey) (rest string) {
-	for _, name := range s.Unsettled {
-		if d.agenda.bytes >= d.cfg.MaxBytes {
-			return name
-		}
-		if led.carts[name] == nil {
-			d.reschedule(led, carts.Appointment{Subject: carts.Subject{Key: name}, Due: carts.AtOnce})
-		}
-	}
-	return s.NextUnsettled
 }

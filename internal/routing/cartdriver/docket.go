@@ -11,7 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
-// docket is what a range's last survey found to be due soon, the earliest first. An item becomes an appointment only
+// docket is what a range's surveys have found to be due soon, the earliest first. An item becomes an appointment only
 // when its time has come. A busy node has a hundred thousand, so they lie in memory that the collector need not read.
 //
 // Invariant: while the docket has items, its turn is on the agenda, and is due when the first of them is.
@@ -23,26 +23,26 @@ type docket struct {
 	// places finds an item by the hash of its key. One that it cannot find is not withdrawn, and costs a needless command.
 	places map[uint64]int32
 	bytes  int64
-	// leftOut is the earliest time of what did not fit, until a survey has been asked for. Otherwise it is zero.
-	leftOut time.Duration
+	// isFull says that the docket took over half of its share of memory when it was filled.
+	isFull bool
 }
 
 type docketItem struct {
-	due            time.Duration
+	carts.Time
 	keyFrom, keyTo uint32
 	recordBytes    int32
 	row, withdrawn bool
 }
 
 // docketItemBytes is about what an item takes in memory, besides its key.
-const docketItemBytes = 48
+const docketItemBytes = 56
 
 func (k *docket) subject(item *docketItem) carts.Subject {
 	return carts.Subject{Key: k.keys[item.keyFrom:item.keyTo], Row: item.row}
 }
 
 func (k *docket) appointment(item *docketItem) carts.Appointment {
-	return carts.Appointment{Subject: k.subject(item), Due: item.due, RecordBytes: item.recordBytes}
+	return carts.Appointment{Subject: k.subject(item), Time: item.Time, RecordBytes: item.recordBytes}
 }
 
 // withdraw is told of a subject about which there is later news than the survey's.
@@ -52,33 +52,59 @@ func (k *docket) withdraw(subject carts.Subject) {
 	}
 }
 
-// fillDocket replaces a range's docket with as many of a survey's findings as fit in its share of memory.
+// remaining returns the items that have been neither taken nor withdrawn.
+func (k *docket) remaining() (rest []carts.Appointment) {
+	rest = make([]carts.Appointment, 0, len(k.items)-k.next)
+	for _, item := range k.items[k.next:] {
+		if !item.withdrawn {
+			rest = append(rest, k.appointment(&item))
+		}
+	}
+	return rest
+}
+
+// addToDocket adds a survey's findings to a range's docket, and keeps as many items as fit in its share of memory.
 //
 // A docket that was filled while few ranges needed one may exceed today's share. It keeps the excess until all the
 // dockets together pass MaxBytes, so that dockets are seldom cut.
-func (d *Driver) fillDocket(led *ledRange, found []carts.Appointment) {
-	d.clearDocket(led)
+func (d *Driver) addToDocket(led *ledRange, found []carts.Appointment) {
 	found = slices.DeleteFunc(found, func(a carts.Appointment) bool { return led.appointments[a.Subject] != nil })
 	if len(found) == 0 {
 		return
 	}
-	shareBytes := d.docketShareBytes()
-	if d.setDocket(led, found, shareBytes); d.docketBytes <= d.cfg.MaxBytes {
+	for i := range found {
+		led.docket.withdraw(found[i].Subject)
+	}
+	shareBytes := d.docketShareBytes(led)
+	if d.setDocket(led, interleave(led.docket.remaining(), found), shareBytes); d.docketBytes <= d.cfg.MaxBytes {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(d.ranges)) {
 		if other := d.ranges[id]; other != led && other.docket.bytes > shareBytes {
-			d.cutDocket(other, shareBytes)
+			d.setDocket(other, other.docket.remaining(), shareBytes)
 		}
 	}
 }
 
-// docketShareBytes returns the memory that one more docket may take. Half of MaxBytes is shared evenly among the
+// interleave joins two lists that are in order of time.
+func interleave(a, b []carts.Appointment) []carts.Appointment {
+	both := make([]carts.Appointment, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if a[0].Due <= b[0].Due {
+			both, a = append(both, a[0]), a[1:]
+		} else {
+			both, b = append(both, b[0]), b[1:]
+		}
+	}
+	return append(append(both, a...), b...)
+}
+
+// docketShareBytes returns the memory that a range's docket may take. Half of MaxBytes is shared evenly among the
 // dockets, and what a small one does not need goes to the others. A range with nothing due soon takes no share.
-func (d *Driver) docketShareBytes() int64 {
+func (d *Driver) docketShareBytes(of *ledRange) int64 {
 	var sizes []int64
 	for _, led := range d.ranges {
-		if led.docket.bytes > 0 {
+		if led != of && led.docket.bytes > 0 {
 			sizes = append(sizes, led.docket.bytes)
 		}
 	}
@@ -93,28 +119,20 @@ func (d *Driver) docketShareBytes() int64 {
 	return max(leftBytes/sharers, 1)
 }
 
-// cutDocket keeps the earliest of a docket's remaining items, and leaves the others to a survey.
-func (d *Driver) cutDocket(led *ledRange, roomBytes int64) {
-	old := led.docket
-	var rest []carts.Appointment
-	for _, item := range old.items[old.next:] {
-		if !item.withdrawn {
-			rest = append(rest, old.appointment(&item))
-		}
-	}
-	d.clearDocket(led)
-	led.docket.leftOut = old.leftOut
-	d.setDocket(led, rest, roomBytes)
-}
-
-// setDocket gives an empty docket the first of some appointments, until they take roomBytes.
+// setDocket replaces a docket with the first of some appointments, until they take roomBytes. It leaves the others
+// to a survey.
 func (d *Driver) setDocket(led *ledRange, found []carts.Appointment, roomBytes int64) {
+	d.clearDocket(led)
 	k, fitting, bytes := &led.docket, 0, int64(0)
 	for ; fitting < len(found) && bytes < roomBytes; fitting++ {
 		bytes += docketItemBytes + int64(len(found[fitting].Key))
 	}
-	if fitting < len(found) {
-		k.leftOut = found[fitting].Due
+	var leftOut carts.Time
+	for _, a := range found[fitting:] {
+		leftOut = leftOut.OrEarlier(a.Time)
+	}
+	if k.isFull = 2*bytes > roomBytes; leftOut.Due != 0 {
+		d.surveyBefore(led, leftOut)
 	}
 	var keys strings.Builder
 	keys.Grow(int(bytes) - fitting*docketItemBytes)
@@ -123,7 +141,7 @@ func (d *Driver) setDocket(led *ledRange, found []carts.Appointment, roomBytes i
 		from := uint32(keys.Len())
 		keys.WriteString(a.Key)
 		k.items[i] = docketItem{
-			due: a.Due, keyFrom: from, keyTo: uint32(keys.Len()), recordBytes: a.RecordBytes, row: a.Row,
+			Time: a.Time, keyFrom: from, keyTo: uint32(keys.Len()), recordBytes: a.RecordBytes, row: a.Row,
 		}
 		k.places[xxh3.HashString(a.Key)] = int32(i)
 	}
@@ -131,29 +149,41 @@ func (d *Driver) setDocket(led *ledRange, found []carts.Appointment, roomBytes i
 	d.scheduleDocket(led)
 }
 
-// surveyLimit is about as many findings as one docket may take, if their keys are of a usual length.
-func (d *Driver) surveyLimit() int {
-	const usualKeyBytes = 48
-	return int(max(d.cfg.MaxBytes/2/(docketItemBytes+usualKeyBytes), 1))
+// surveyLimit is as many findings as take half of a docket's share of memory.
+func (d *Driver) surveyLimit(led *ledRange) int {
+	return int(max(d.docketShareBytes(led)/2/(docketItemBytes+carts.UsualKeyBytes), 1))
 }
 
-// scheduleDocket restores the invariant. It has what was left out surveyed once half of the docket has been taken.
-// In a crowd that is long after it fell due, and any survey before then would only find the same again.
+// hasRoomFor reports whether a survey should now look for what falls due from some time on. If its findings could only
+// join the end of a full docket, the range goes on surveying once half of that has been taken.
+func (d *Driver) hasRoomFor(led *ledRange, due time.Duration) bool {
+	k := &led.docket
+	if k.isHalfTaken() || !k.isFull || k.items[len(k.items)/2].Due > max(due, d.now)+carts.DueGrain {
+		return true
+	}
+	led.awaitsRoom = true
+	return false
+}
+
+func (k *docket) isHalfTaken() bool { return 2*k.next >= len(k.items) }
+
+// scheduleDocket restores the invariant.
 func (d *Driver) scheduleDocket(led *ledRange) {
 	k := &led.docket
 	for k.next < len(k.items) && k.items[k.next].withdrawn {
 		k.next++
 	}
-	if k.leftOut != 0 && 2*k.next >= len(k.items) {
-		d.surveyBefore(led, k.leftOut)
-		k.leftOut = 0
-	}
 	if k.next == len(k.items) {
 		d.clearDocket(led)
-		return
+	} else {
+		k.turn.Due = k.items[k.next].Due
+		d.agenda.add(&k.turn)
 	}
-	k.turn.Due = k.items[k.next].due
-	d.agenda.add(&k.turn)
+	if led.awaitsRoom && k.isHalfTaken() {
+		led.awaitsRoom = false
+		d.beginSurvey(led)
+		d.surveyBacklog(led)
+	}
 }
 
 // takeFromDocket follows the removal of a docket's turn from the agenda, and begins the errand of its next item.

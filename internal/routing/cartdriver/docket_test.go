@@ -49,10 +49,13 @@ func (r *listedKeys) survey(scope carts.Scope, done func(carts.Survey)) {
 	r.surveys++
 	found := carts.Survey{Soon: slices.Clone(r.waiting)}
 	if i := slices.IndexFunc(r.waiting, func(a carts.Appointment) bool { return a.Due >= scope.Before }); i >= 0 {
-		found.Soon, found.Later = found.Soon[:i], r.waiting[i].Due
+		found.Soon, found.Later = found.Soon[:i], r.waiting[i].Time
 	}
 	r.driver.cfg.Runtime.After(r.surveyTime, func() { done(found) })
 }
+
+// at is a time in a range whose clock is the local one.
+func at(due time.Duration) carts.Time { return carts.Time{Due: due, Expiry: due} }
 
 func near() time.Duration { return 0 }
 
@@ -64,7 +67,7 @@ func TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed(t *testing.T) {
 	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: maxBytes, RoundTrip: near})
 	for i := range crowd {
 		subject := carts.Subject{Key: fmt.Sprintf("%0*d", keyBytes, i), Row: true}
-		r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: rt.Now() + 5*time.Second})
+		r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Time: at(rt.Now() + 5*time.Second)})
 	}
 	r.driver.Lead(1, r.survey)
 	w.Run(4 * time.Second)
@@ -88,7 +91,7 @@ func TestSlowSurveysMakeNoExpiryLate(t *testing.T) {
 	rt, r := w.Spawn(0), &listedKeys{surveyTime: 10 * time.Second}
 	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: 1 << 20, RoundTrip: near})
 	for due := 15 * time.Minute; due < 15*time.Minute+length; due += gap {
-		r.waiting = append(r.waiting, carts.Appointment{Subject: carts.Subject{Key: due.String(), Row: true}, Due: rt.Now() + due})
+		r.waiting = append(r.waiting, carts.Appointment{Subject: carts.Subject{Key: due.String(), Row: true}, Time: at(rt.Now() + due)})
 	}
 	r.driver.Lead(1, r.survey)
 	w.Run(30 * time.Minute)
@@ -103,7 +106,7 @@ func crowdAt(count int, due time.Duration) carts.SurveyFunc {
 		var found carts.Survey
 		for i := range count {
 			subject := carts.Subject{Key: fmt.Sprint("crowd", i)}
-			found.Soon = append(found.Soon, carts.Appointment{Subject: subject, Due: due})
+			found.Soon = append(found.Soon, carts.Appointment{Subject: subject, Time: at(due)})
 		}
 		done(found)
 	}
@@ -122,7 +125,7 @@ func TestSteadyExpiriesAreOnTimeBesideACrowdAndManyQuietRanges(t *testing.T) {
 		}
 		for due := gap; due < length; due += gap {
 			subject := carts.Subject{Key: due.String(), Row: true}
-			r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: rt.Now() + due})
+			r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Time: at(rt.Now() + due)})
 		}
 		w.Run(time.Millisecond)
 		r.driver.Lead(1, r.survey)
@@ -140,7 +143,7 @@ func TestDocketsThatAreCutToShareMemoryLoseNoExpiry(t *testing.T) {
 	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: maxBytes, RoundTrip: near})
 	for i := range 200 { // all fit at first
 		subject := carts.Subject{Key: fmt.Sprint(i), Row: true}
-		r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: rt.Now() + 5*time.Second})
+		r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Time: at(rt.Now() + 5*time.Second)})
 	}
 	r.driver.Lead(1, r.survey)
 	for i := range keyspace.RangeID(crowds) {
@@ -163,7 +166,7 @@ func TestFewerLongCartsThanShortOnesExpireAtOnce(t *testing.T) {
 		w.Run(5 * time.Second)
 		for i := range 5000 { // they are so overdue that the pace is at its fastest
 			subject := carts.Subject{Key: fmt.Sprint(i), Row: true}
-			overdue := carts.Appointment{Subject: subject, Due: carts.AtOnce, RecordBytes: recordBytes}
+			overdue := carts.Appointment{Subject: subject, Time: at(carts.AtOnce), RecordBytes: recordBytes}
 			r.waiting = append(r.waiting, overdue)
 		}
 		r.driver.Lead(1, r.survey)

@@ -55,9 +55,10 @@ type Driver struct {
 	cfg    Config
 	serial *sched.Serial
 
-	mu      sync.Mutex
-	inbox   inbox
-	tallies map[keyspace.RangeID]*tally // of the ranges that are led
+	mu    sync.Mutex
+	inbox inbox
+	// tallies are those of the ranges that are led. A change of one gives the worker nothing to do, and does not wake it.
+	tallies map[keyspace.RangeID]carts.Tally
 
 	// The worker writes these, and any goroutine may read them.
 	bytes, owedLines atomic.Int64
@@ -92,10 +93,6 @@ type event struct {
 	update carts.Update
 }
 
-// tally is a range's part of the gauges: what its last survey found, plus its machine's running count.
-// Driver.mu guards it, so that a change which gives the worker nothing to do need not wake it.
-type tally struct{ base, running carts.Tally }
-
 // ledRange is a range for as long as this node leads it, and its keys stay the same.
 type ledRange struct {
 	id           keyspace.RangeID
@@ -103,14 +100,15 @@ type ledRange struct {
 	appointments map[carts.Subject]*appointment
 	scan         carts.SurveyFunc
 	survey       appointment // the next, if it is on the agenda
-	surveying    bool
 	docket       docket
-	// sweepFrom, unless it is empty, is the name from which there may be unsettled records that the driver lacks.
-	sweepFrom string
-	stalled   bool // the range itself does not answer, so its surveys wait
-	tally     *tally
-	resigned  bool
-	since     time.Duration
+	unseen       unseen
+	// A range has at most one survey of each kind under way.
+	surveying, surveyingBacklog bool
+	// awaitsRoom says that a survey will begin once half of the docket has been taken.
+	awaitsRoom bool
+	stalled    bool // the range itself does not answer, so its surveys wait
+	resigned   bool
+	since      time.Duration
 }
 
 // blamesLines reports whether, if an adjustment is overdue, that can only be because one of its lines is silent.
@@ -122,7 +120,8 @@ func (led *ledRange) blamesLines(name string, now time.Duration) bool {
 
 // New returns a Driver that leads nothing.
 func New(cfg Config) *Driver {
-	d := &Driver{cfg: cfg, longestWait: maxWait.Near, ranges: map[keyspace.RangeID]*ledRange{}, tallies: map[keyspace.RangeID]*tally{}}
+	d := &Driver{cfg: cfg, longestWait: maxWait.Near}
+	d.ranges, d.tallies = map[keyspace.RangeID]*ledRange{}, map[keyspace.RangeID]carts.Tally{}
 	d.serial, d.sender.driver, d.stalls.driver = sched.NewSerial(cfg.Workers, d.run), d, d
 	return d
 }
@@ -130,15 +129,14 @@ func New(cfg Config) *Driver {
 // Lead says that the node now leads a range, or that a range which it leads has split. Until Resign, the driver must
 // be given each Update of the range, in order.
 func (d *Driver) Lead(id keyspace.RangeID, scan carts.SurveyFunc) {
-	counts := new(tally)
 	d.mu.Lock()
-	d.tallies[id] = counts
+	d.tallies[id] = carts.Tally{}
 	d.mu.Unlock()
 	d.do(func() {
 		d.resign(id)
 		led := &ledRange{id: id, carts: map[string]*cart{}, appointments: map[carts.Subject]*appointment{}}
-		led.scan, led.survey, led.sweepFrom = scan, appointment{led: led, place: unscheduled}, firstName
-		led.since, led.docket, led.tally, d.ranges[id] = d.now, emptyDocket(led), counts, led
+		led.scan, led.survey, led.unseen = scan, appointment{led: led, place: unscheduled}, everything
+		led.since, led.docket, d.ranges[id] = d.now, emptyDocket(led), led
 		d.beginSurvey(led)
 	})
 }
@@ -151,10 +149,10 @@ func (d *Driver) Resign(id keyspace.RangeID) {
 	d.do(func() { d.resign(id) })
 }
 
-// Update takes what commands have done to a range's carts, and its machine's running tally. It does not keep the slice.
-func (d *Driver) Update(id keyspace.RangeID, updates []carts.Update, running carts.Tally) {
+// Update takes what commands have done to a range's carts, and its machine's tally. It does not keep the slice.
+func (d *Driver) Update(id keyspace.RangeID, updates []carts.Update, tally carts.Tally) {
 	d.mu.Lock()
-	d.tallies[id].running = running
+	d.tallies[id] = tally
 	for _, u := range updates {
 		d.inbox.events = append(d.inbox.events, event{id: id, update: u})
 	}
@@ -188,7 +186,7 @@ func (d *Driver) Stats() Stats {
 	var sum carts.Tally
 	d.mu.Lock()
 	for _, t := range d.tallies {
-		sum = sum.Plus(t.base).Plus(t.running)
+		sum = sum.Plus(t)
 	}
 	d.mu.Unlock()
 	sum = carts.Tally{OpenCarts: max(sum.OpenCarts, 0), ShortKeys: max(sum.ShortKeys, 0)}

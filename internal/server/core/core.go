@@ -27,6 +27,7 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/format8"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
@@ -108,7 +109,7 @@ func Open(cfg Config) (*Core, error) {
 	if cfg.Processors == nil {
 		cfg.Processors = func() liveness.Processors { return liveness.Processors{Cores: cfg.Host.Cores} }
 	}
-	cfg.Predecessor = format8.Folder()
+	cfg.Predecessor, cfg.NewTagger = format8.Folder(), apply.NewTagger
 	cfg.ListedAddr = func(f datadir.Folder, node keyspace.NodeID) string { return directory.SavedAddr(f, node) }
 	cfg.ListedReplicas = func(f datadir.Folder) int { return directory.SavedReplicas(f) }
 	cfg.Config.Replace = replacement(cfg.Replace)

@@ -80,8 +80,7 @@ func TestACartThatARecoveryLeftWholeIsCheckedAndGoesOn(t *testing.T) {
 	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
 	n.loseCommands("cart")
 	n.expect(n.request("cart", command.Command{Op: command.CartGet}), "overloaded")
-	surveyor, err := n.owner("cart").Surveyor(carts.Scope{UnsettledFrom: "a", Limit: 1000})
-	must(t, err)
+	surveyor := n.owner("cart").Surveyor(carts.Scope{UnsettledFrom: "a", Limit: 1000})
 	if found, err := surveyor.Run(func() {}); err != nil || !slices.Equal(found.Unsettled, []string{"cart"}) {
 		t.Errorf("a new leader finds %q to check: %v", found.Unsettled, err)
 	}

@@ -71,7 +71,8 @@ func (n *node) SlowEntry(observe.SlowEntry) {}
 
 func (n *node) open() {
 	store, err := statedb.Open(statedb.Config{
-		FS: n.disk.Mount(nil), Dir: "/state", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
+		NewTagger: NewTagger,
+		FS:        n.disk.Mount(nil), Dir: "/state", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
 		BufferPool: bufferpool.New(n.poolBytes),
 	})
 	must(n.t, err)

@@ -334,9 +334,8 @@ func TestAHoldFromBeforeTheUpgradeIsAttendedTo(t *testing.T) {
 	m.trees.Put(statedb.Carts, statedb.ShortName(nil, "k"), nil) // disk format 8 has neither the list nor logical time
 	m.meta.Logical = 0
 	n.pass(time.Second)
-	surveyor, err := m.Surveyor(carts.Scope{Before: 2 * time.Hour, Limit: 1000})
-	must(t, err)
-	if found, err := surveyor.Run(func() {}); err != nil || len(found.Soon) != 1 || found.Base.ShortKeys != 0 {
+	surveyor := m.Surveyor(carts.Scope{Before: 2 * time.Hour, Limit: 1000})
+	if found, err := surveyor.Run(func() {}); err != nil || len(found.Soon) != 1 || n.tally("k").ShortKeys != 0 {
 		t.Errorf("a survey finds %+v, %v", found, err)
 	}
 }

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 	"strings"
@@ -9,12 +10,14 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/holds"
 	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -75,8 +78,8 @@ func (m *Machine) OpenHolds(call *command.Call, began time.Duration) (*HoldsPage
 	return l, nil
 }
 
-// ReadsAllCarts reports whether Read may have to look through every open cart of the range.
-func (l *HoldsPage) ReadsAllCarts() bool { return l.embeddedUnits > 0 }
+// SearchesCarts reports whether Read must find the key's carts among the range's, which takes long if it has very many.
+func (l *HoldsPage) SearchesCarts() bool { return l.embeddedUnits > 0 }
 
 // Abandon has Read look through no more carts, and leave the call Unavailable if it has yet to find the key's.
 // It may be called before Read, or by Read's yield.
@@ -107,30 +110,61 @@ func (l *HoldsPage) Read(yield func()) error {
 	return errors.Join(singlesErr, linesErr, digestErr)
 }
 
-// findEmbedded looks through the range's records, and reports whether they explain all the row's embedded units.
+// findEmbedded finds the key's records by its tag, and reports whether they explain all the row's embedded units.
 func (l *HoldsPage) findEmbedded() (isWhole bool, _ error) {
 	if l.embeddedUnits == 0 {
 		return true, nil
 	}
 	var r carts.Scanner
 	var malformed error
+	var line command.Item
+	var units int64
+	tag := keyTag(l.call.Key)
+	err := l.records.Search(statedb.Carts.Bounds(l.span), &sortedrun.Search{
+		Tags: sortedrun.TagSpan{From: tag, To: tag + 1},
+		Look: func(name, value []byte) (isWanted, goesOn bool) {
+			l.pace()
+			line, malformed = l.embeddedLine(&r, name, value)
+			return line.N > 0, malformed == nil && !l.isAbandoned && units < l.embeddedUnits
+		},
+		Take: func(_, _ []byte) {
+			line.Key = strings.Clone(line.Key)
+			l.embedded, units = append(l.embedded, line), units+line.N
+		},
+	})
+	if err = errors.Join(err, malformed); invariants.Enabled && err == nil && !l.isAbandoned {
+		err = l.assertEmbedded()
+	}
+	return units == l.embeddedUnits, err
+}
+
+// embeddedLine returns the one that a pair has on the key, if any. Its Key lies in the name.
+func (l *HoldsPage) embeddedLine(r *carts.Scanner, name, value []byte) (command.Item, error) {
+	_, encoded := statedb.SplitTimestamp(value)
+	if !carts.IsEmbedded(encoded) || !statedb.IsCartName(name) {
+		return command.Item{}, nil
+	}
+	cart, _ := statedb.SplitName(name)
+	err := r.Next(cart, wire.View(encoded))
+	return command.Item{Key: cart, N: r.Held(l.call.Key), M: command.EndsWithCart}, err
+}
+
+// assertEmbedded compares the lines that were found with those of a scan of all the records.
+func (l *HoldsPage) assertEmbedded() error {
+	var r carts.Scanner
+	var whole []command.Item
 	var units int64
 	err := l.records.Scan(statedb.Carts.Bounds(l.span), func(name, value []byte) bool {
-		if l.pace(); l.isAbandoned {
-			return false
+		if line, _ := l.embeddedLine(&r, name, value); line.N > 0 {
+			line.Key = strings.Clone(line.Key)
+			whole, units = append(whole, line), units+line.N
 		}
-		if !statedb.IsCartName(name) {
-			return true
-		}
-		_, encoded := statedb.SplitTimestamp(value)
-		cart, _ := statedb.SplitName(name)
-		if malformed = r.Next(cart, wire.View(encoded)); r.Embedded && r.Held(l.call.Key) > 0 {
-			line := command.Item{Key: strings.Clone(cart), N: r.Held(l.call.Key), M: command.EndsWithCart}
-			l.embedded, units = append(l.embedded, line), units+line.N
-		}
-		return malformed == nil && units < l.embeddedUnits
+		return units < l.embeddedUnits
 	})
-	return units == l.embeddedUnits, errors.Join(err, malformed)
+	if err == nil && !slices.Equal(whole, l.embedded) {
+		panic(fmt.Sprintf("%q has the lines %v by its tag, and %v by a scan", l.call.Key, l.embedded, whole))
+	}
+	return err
 }
 
 func (l *HoldsPage) pace() {

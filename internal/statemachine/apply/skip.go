@@ -280,7 +280,7 @@ func (m *Machine) moveHold(p deadlined, over func(time.Duration) time.Duration) 
 	return nil
 }
 
-// moveCart gives an open cart other deadlines. The driver learns of them by the survey that follows the Skip.
+// moveCart gives an open cart other deadlines.
 func (m *Machine) moveCart(p deadlined, over func(time.Duration) time.Duration) error {
 	name, _ := statedb.SplitName(p.name)
 	_, encoded := statedb.SplitTimestamp(p.value)
@@ -296,6 +296,7 @@ func (m *Machine) moveCart(p deadlined, over func(time.Duration) time.Duration) 
 	if !r.Adjustment {
 		m.moveExpiry(expiry, r.Expiry())
 	}
+	m.reportLater(r.Expiry())
 	m.payload = r.Append(statedb.AppendTimestamp(m.payload[:0], statedb.Forever), name, m.meta.Format)
 	m.trees.Put(statedb.Carts, p.name, m.payload)
 	m.record(name)

@@ -163,6 +163,9 @@ func (r *Record) Settled() bool {
 	return true
 }
 
+// OwesWork reports whether the record needs its driver, whatever the time. A new leader's survey finds such records.
+func (r *Record) OwesWork() bool { return !r.Settled() }
+
 // Finished reports whether the record is kept only to answer repeats, and so may be forgotten like an id.
 func (r *Record) Finished() bool { return r.State.Ended() && r.Settled() }
 

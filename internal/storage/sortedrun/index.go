@@ -92,7 +92,7 @@ type index struct {
 	// first and last are the run's keys, by which it is passed over unread. One that was made in memory has neither.
 	first, last []byte
 	// latest has, for each page, the second of the latest timestamp among its pairs. It is empty if the run was
-	// made in memory, or if its Writer was told no timestamps.
+	// made in memory, or if its Writer was told no timestamps. In a file with tags it goes on: see index.tags.
 	latest []byte
 }
 

@@ -34,6 +34,7 @@ type cursor struct {
 
 	fetched *Fetched      // may be nil
 	since   time.Duration // pages that have only earlier timestamps are passed over
+	chosen  pageSet       // unless it is nil, so are the pages that it lacks
 	end     int           // the page before which it stops
 
 	page   int    // the next to be opened
@@ -58,7 +59,7 @@ func (c *cursor) next() (more bool, err error) {
 		}
 	}
 	for !c.Next() {
-		for c.page < c.end && c.rd.allBefore(c.page, c.since) {
+		for c.page < c.end && c.passesOver(c.page) {
 			c.page++
 		}
 		if c.Err() != nil || c.page >= c.end {
@@ -71,6 +72,10 @@ func (c *cursor) next() (more bool, err error) {
 	return true, nil
 }
 
+func (c *cursor) passesOver(page int) bool {
+	return c.rd.allBefore(page, c.since) || c.chosen != nil && !c.chosen.has(page)
+}
+
 func (c *cursor) turnPage() (err error) {
 	start := c.rd.offset(c.page)
 	if len(c.loaded) == 0 && c.run.InFile() {
@@ -79,7 +84,7 @@ func (c *cursor) turnPage() (err error) {
 	if len(c.loaded) == 0 {
 		end := c.page + 1
 		for ; end < min(c.page+c.ahead, c.end); end++ {
-			if c.rd.offset(end+1)-start > c.most || c.rd.allBefore(end, c.since) {
+			if c.rd.offset(end+1)-start > c.most || c.passesOver(end) {
 				break
 			}
 		}
@@ -106,7 +111,7 @@ func (c *cursor) turnPage() (err error) {
 func (c *cursor) seek(key, upper []byte) (more bool, err error) {
 	c.end = c.rd.pages()
 	switch {
-	case c.since > 0 && c.run.InFile(): // the next page that is not passed over may lie far beyond upper
+	case c.since > 0 && c.run.InFile(), c.chosen != nil: // the next page that is read may lie far beyond upper
 		c.page, c.end = c.rd.pagesWithin(key, upper)
 	case bytes.Compare(key, c.rd.first) < 0: // a short scan may never come so far
 		c.Key, c.unread = append(c.Key[:0], c.rd.first...), true
@@ -168,6 +173,11 @@ func NewMergeSince(runs []*Run, lower, upper []byte, since time.Duration) *Merge
 
 // NewMergeSince is the function of that name, with a Merge that uses the pages of f, which may be nil.
 func (f *Fetched) NewMergeSince(runs []*Run, lower, upper []byte, since time.Duration) *Merge {
+	return f.newMerge(runs, nil, lower, upper, since)
+}
+
+// newMerge also takes the pages to read of each run, or nil.
+func (f *Fetched) newMerge(runs []*Run, chosen []pageSet, lower, upper []byte, since time.Duration) *Merge {
 	m := spareMerges.Get().(*Merge)
 	m.cursors, m.upper = slices.Grow(m.cursors, len(runs))[:len(runs)], upper
 	most := int64(min(maxReadAheadBytes, maxMergeAheadBytes/max(len(runs), 1)))
@@ -175,6 +185,9 @@ func (f *Fetched) NewMergeSince(runs []*Run, lower, upper []byte, since time.Dur
 	for age, r := range runs {
 		c := &m.cursors[age]
 		c.run, c.age, c.ahead, c.most, c.since, c.fetched = r, int32(age), 1, most, since, f
+		if chosen != nil {
+			c.chosen = chosen[age]
+		}
 		if c.rd, m.err = r.openPinned(true); m.err != nil {
 			return m
 		}

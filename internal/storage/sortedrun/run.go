@@ -8,6 +8,8 @@
 // The index has the checksums of the pages, and the run's Summary that of the index. So a page
 // that is sound in itself, but belongs to another run or another place, is found out too.
 //
+// A file may also list its pages by the tags of their pairs; see tags.go.
+//
 // Any goroutine may read a Run.
 package sortedrun
 

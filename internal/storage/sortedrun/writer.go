@@ -51,6 +51,9 @@ type Writer struct {
 	timestamped bool          // NoteTimestamp has been called
 	openLatest  time.Duration // the latest timestamp in the open page
 	latest      []byte        // see index
+
+	postings []posting // see tags.go
+	note     []byte
 }
 
 // spareWriters have ended, and lend their memory to the next. Making a run thus allocates little but the run.
@@ -75,7 +78,7 @@ const maxKeptBytes = 1 << 20
 
 // release makes a finished Writer a spare, unless it is unusually large. The buffer has held the index, and so tells.
 func (w *Writer) release() {
-	if cap(w.buffer) <= maxKeptBytes {
+	if w.postings = nil; cap(w.buffer) <= maxKeptBytes {
 		spareWriters.Put(w)
 	}
 }
@@ -189,7 +192,9 @@ func (w *Writer) finish(inFile bool) (encoded []byte) {
 		}
 		w.entries, w.tails = x.entries, x.tails
 	}
-	x.latest = w.latest
+	if x.latest = w.latest; inFile && len(w.note) > 0 {
+		x.latest = w.appendPostings()
+	}
 	w.buffer = x.append(w.buffer)
 	encoded = w.buffer[w.start:]
 	w.start = len(w.buffer)

@@ -308,6 +308,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 // begin makes a merge a Compaction. The range must be locked.
 func (r *Range) begin(m *merge, claim *room.Claim) *Compaction {
 	m.claim = claim
+	m.tagWith(r.store.cfg.NewTagger)
 	ref(m.runs())
 	r.markBusy(m.tree, m.inputs, true)
 	r.compacting = append(r.compacting, r.span)

@@ -1,6 +1,9 @@
 package statedb
 
-import "github.com/larchkv/larch/internal/sys/pread"
+import (
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+	"github.com/larchkv/larch/internal/sys/pread"
+)
 
 // FindDamage reads through a range, and says whether that met corruption. A damaged range is never compacted.
 // Nothing else may be using the store yet.
@@ -12,6 +15,9 @@ func (r *Range) FindDamage(meta *Meta) (found bool, _ error) {
 	defer view.Close()
 	err := view.checkSizes()
 	if err == nil {
+		_, err = Excerpt{view.runs[Carts]}.EachTag(Carts.Bounds(meta.Range.Span), 0, everyTag)
+	}
+	if err == nil {
 		_, err = view.Checksum(func() {})
 	}
 	if r.damaged = Corrupt(err); r.damaged {
@@ -20,6 +26,9 @@ func (r *Range) FindDamage(meta *Meta) (found bool, _ error) {
 	}
 	return false, err
 }
+
+// everyTag has all the tags read, since they too can lie on a bad sector.
+func everyTag(sortedrun.Tag) bool { return true }
 
 // UnreadableFile returns the file whose read error has made the range damaged, or "".
 func (r *Range) UnreadableFile() string { return r.unreadableFile }

@@ -21,6 +21,9 @@ type output struct {
 
 	archive bool // see sortedrun.Writer
 
+	newTagger func() Tagger // nil unless its files have tags
+	tagger    Tagger        // of the present file
+
 	fileBytes int64   // at which a file ends and the next begins, or zero
 	files     []layer // those that have ended
 	mostPairs int64   // of all its files together, or zero if that is not known
@@ -69,6 +72,7 @@ func (o *output) beginFile() {
 	o.writer, o.added, o.tickBytes, o.latest = sortedrun.NewWriter(o.tree.layout(), o.keys), 0, 0, 0
 	o.times, o.ticks = sample[time.Duration]{}, sample[ticks.Tick]{}
 	o.writer.Archive = o.archive
+	o.tagWith(o.newTagger)
 }
 
 func (o *output) add(key, value []byte) {
@@ -94,6 +98,9 @@ func (o *output) noteDate(key, value []byte) {
 		o.latest = max(o.latest, at)
 		o.writer.NoteTimestamp(at)
 		return
+	}
+	if o.tagger != nil {
+		o.tagger.Tag(o.writer, key, value)
 	}
 	at, rest := SplitTimestamp(value)
 	if o.tree == IDs && at == Forever {
@@ -145,8 +152,8 @@ func (o *output) spill(folder *sortedrun.Folder) (err error) {
 	if err == nil {
 		err = o.file.Drain()
 	}
-	filterIsFull := o.keys > 0 && int64(o.added) > o.keys
-	isFull := o.writer.Drained() >= o.fileBytes || o.fileBytes < drainBytes || filterIsFull
+	indexIsFull := o.keys > 0 && int64(o.added) > o.keys || o.writer.Postings() >= maxFilePostings
+	isFull := o.writer.Drained() >= o.fileBytes || o.fileBytes < drainBytes || indexIsFull
 	if err == nil && o.fileBytes > 0 && isFull {
 		err = o.endFile()
 	}
@@ -177,6 +184,9 @@ func (o *output) finish() (made []layer, err error) {
 	case file == nil:
 		l.Run = writer.InMemory()
 	default:
+		if o.tagger != nil {
+			writer.SetNote(o.tagger.Note())
+		}
 		l.Run, err = file.Finish()
 		if err != nil {
 			return nil, err

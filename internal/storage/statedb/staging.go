@@ -120,6 +120,7 @@ func (st *Staging) begin(t Tree, oldest bool, pairs int64) {
 	if st.outputs[t] == nil {
 		st.outputs[t] = newOutput(t, oldest, max(min(pairs, st.store.fileBytes()/pairBytes), 1))
 		st.outputs[t].claim, st.outputs[t].fileBytes = st.Room, st.store.fileBytes()
+		st.outputs[t].tagWith(st.store.cfg.NewTagger)
 	}
 }
 

@@ -67,6 +67,8 @@ type Config struct {
 	Tune       func(*pebble.Options)
 	// ReadOlderMeta, if it is set, decodes a Meta whose first byte is of an older format.
 	ReadOlderMeta func(*wire.Reader) Meta
+	// NewTagger, if it is set, gives each new file of the Carts its tags.
+	NewTagger func() Tagger
 }
 
 // The store's shares of the node's memory: one part in so many.
