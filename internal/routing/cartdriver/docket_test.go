@@ -1,7 +1,9 @@
 package cartdriver
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -14,11 +16,13 @@ import (
 
 // listedKeys is a range whose keys wait to be settled, and the router that takes commands to it.
 type listedKeys struct {
-	driver           *Driver
-	waiting          []carts.Appointment
-	surveys, settles int
-	surveyTime       time.Duration
-	latest           time.Duration // how long after it was due any key was settled
+	driver                 *Driver
+	waiting                []carts.Appointment
+	surveys, settles       int
+	findings               int
+	surveyTime             time.Duration
+	backlogTo, backlogTime time.Duration
+	latest                 time.Duration // how long after it was due any key was settled
 }
 
 func (r *listedKeys) Locate(*command.Request) *keyspace.Descriptor { return nil }
@@ -45,13 +49,45 @@ func (r *listedKeys) settle(key string) {
 	r.driver.Update(1, []carts.Update{update}, carts.Tally{})
 }
 
+// survey finds what a range would. Its backlog is what was due before backlogTo, if that is not zero.
 func (r *listedKeys) survey(scope carts.Scope, done func(carts.Survey)) {
 	r.surveys++
-	found := carts.Survey{Soon: slices.Clone(r.waiting)}
-	if i := slices.IndexFunc(r.waiting, func(a carts.Appointment) bool { return a.Due >= scope.Before }); i >= 0 {
-		found.Soon, found.Later = found.Soon[:i], r.waiting[i].Time
+	var found carts.Survey
+	stretch := scope.Rest
+	if scope.Before != 0 {
+		stretch = carts.Stretch{From: at(max(scope.From, r.backlogTo, 1)), To: scope.Before}
 	}
-	r.driver.cfg.Runtime.After(r.surveyTime, func() { done(found) })
+	var times []time.Duration
+	for _, a := range r.waiting {
+		if a.Due >= stretch.From.Due {
+			times = append(times, a.Due)
+		}
+	}
+	if slices.Sort(times); scope.Before != 0 && len(times) > scope.Limit {
+		stretch.To = min(stretch.To, max(times[scope.Limit], times[0]+1))
+	}
+	if scope.Before != 0 && scope.From < r.backlogTo {
+		found.Backlog = carts.Stretch{From: at(1), To: r.backlogTo}
+	}
+	for _, a := range r.waiting {
+		if a.Due >= stretch.To && scope.Before != 0 {
+			found.Later = found.Later.OrEarlier(a.Time)
+		} else if stretch.From.Due <= a.Due && a.Due < stretch.To && a.Key >= stretch.Key {
+			found.Soon = append(found.Soon, a)
+		}
+	}
+	slices.SortFunc(found.Soon, func(a, b carts.Appointment) int { return cmp.Compare(a.Key, b.Key) })
+	if len(found.Soon) > scope.Limit {
+		stretch.Key = found.Soon[scope.Limit].Key
+		found.Soon, found.Rest = found.Soon[:scope.Limit], stretch
+	}
+	slices.SortStableFunc(found.Soon, func(a, b carts.Appointment) int { return cmp.Compare(a.Due, b.Due) })
+	r.findings += len(found.Soon)
+	takes := r.surveyTime
+	if scope.IsBacklog {
+		takes = r.backlogTime
+	}
+	r.driver.cfg.Runtime.After(takes, func() { done(found) })
 }
 
 // at is a time in a range whose clock is the local one.
@@ -59,7 +95,7 @@ func at(due time.Duration) carts.Time { return carts.Time{Due: due, Expiry: due}
 
 func near() time.Duration { return 0 }
 
-func TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed(t *testing.T) {
+func TestACrowdBeyondItsDocketIsFoundOnceAndSettledOnce(t *testing.T) {
 	const crowd, fitting, withdrawn, keyBytes = 4000, 1500, 100, 4
 	const maxBytes = 2 * fitting * (docketItemBytes + keyBytes)
 	w := world.New(1, nil)
@@ -78,9 +114,9 @@ func TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed(t *testing.T) {
 		t.Errorf("%d keys were settled before they were due", r.settles)
 	}
 	w.Run(6 * time.Second)
-	if len(r.waiting) != 0 || r.settles != crowd-withdrawn || r.surveys > 2*crowd/fitting+1 || r.driver.docketBytes != 0 {
-		t.Errorf("after %d commands and %d surveys, %d keys wait, and the docket has %d bytes",
-			r.settles, r.surveys, len(r.waiting), r.driver.docketBytes)
+	if len(r.waiting) != 0 || r.settles != crowd-withdrawn || r.findings > crowd || r.driver.docketBytes != 0 {
+		t.Errorf("after %d commands and %d findings, %d keys wait, and the docket has %d bytes",
+			r.settles, r.findings, len(r.waiting), r.driver.docketBytes)
 	}
 }
 
@@ -97,6 +133,54 @@ func TestSlowSurveysMakeNoExpiryLate(t *testing.T) {
 	w.Run(30 * time.Minute)
 	if len(r.waiting) != 0 || r.latest > 100*time.Millisecond || r.surveys > int(length/(30*time.Second)) {
 		t.Errorf("after %d surveys %d keys wait, and one was settled %v late", r.surveys, len(r.waiting), r.latest)
+	}
+}
+
+func TestWhatIsDueNowDoesNotWaitForTheBacklog(t *testing.T) {
+	w := world.New(1, nil)
+	rt, r := w.Spawn(0), &listedKeys{backlogTime: 5 * time.Second}
+	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: 4 << 10, RoundTrip: near})
+	w.Run(time.Minute)
+	r.backlogTo = rt.Now() - 5*time.Second
+	const old, recent = 30, 100
+	for i := range old + recent {
+		due := rt.Now() + time.Duration(i-old)*20*time.Millisecond
+		if i < old {
+			due = time.Second
+		}
+		r.waiting = append(r.waiting, carts.Appointment{Subject: carts.Subject{Key: fmt.Sprint(i), Row: true}, Time: at(due)})
+	}
+	r.driver.Lead(1, r.survey)
+	if w.Run(2100 * time.Millisecond); len(r.waiting) != old || r.latest > 100*time.Millisecond {
+		t.Errorf("%d keys wait, and one was %v late", len(r.waiting), r.latest)
+	}
+	if w.Run(time.Minute); len(r.waiting) != 0 || r.settles != old+recent {
+		t.Errorf("after %d commands, %d keys wait", r.settles, len(r.waiting))
+	}
+}
+
+// Surveys never go back by themselves, so the driver must remember whatever it has no room for.
+func TestNoExpiryIsLostHoweverLittleMemoryTheDriverHas(t *testing.T) {
+	for seed := range uint64(40) {
+		w := world.New(seed, nil)
+		rt, r, random := w.Spawn(0), new(listedKeys), rand.New(rand.NewPCG(seed, 0))
+		r.surveyTime = time.Duration(random.IntN(100)) * time.Millisecond
+		maxBytes := int64(2<<10) << random.IntN(6)
+		r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: maxBytes, RoundTrip: near})
+		r.driver.Lead(1, r.survey)
+		for burst := range 30 {
+			ttl, spread := time.Duration(random.IntN(90_000))*time.Millisecond, random.IntN(3)*2000+1
+			for i := range random.IntN(100) {
+				a := carts.Appointment{Subject: carts.Subject{Key: fmt.Sprint(random.Uint32(), "/", burst, "/", i), Row: true}}
+				a.Time = at(rt.Now() + ttl + time.Duration(1+random.IntN(spread))*time.Millisecond)
+				r.waiting = append(r.waiting, a)
+				r.driver.Update(1, []carts.Update{{Appointment: a}}, carts.Tally{})
+			}
+			w.Run(time.Duration(random.IntN(3000)) * time.Millisecond)
+		}
+		if w.Run(2 * time.Minute); len(r.waiting) != 0 || r.latest > 5*time.Second || r.driver.docketBytes != 0 {
+			t.Errorf("seed %d: with %d bytes, %d keys wait, and one was %v late", seed, maxBytes, len(r.waiting), r.latest)
+		}
 	}
 }
 

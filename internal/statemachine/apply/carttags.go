@@ -20,7 +20,7 @@ import (
 // other ranges. A pair has every tag by which a survey or a listing could want it.
 
 const (
-	// owingTag is that of a record which owes work.
+	// owingTag is that of a record which is not settled.
 	owingTag sortedrun.Tag = 0
 	// The tags from firstDueTag up to firstKeyTag are each for the expiries within one carts.DueGrain.
 	firstDueTag sortedrun.Tag = 1
@@ -73,10 +73,10 @@ func (t *cartTagger) Tag(w *sortedrun.Writer, name, value []byte) {
 	_, encoded := statedb.SplitTimestamp(value)
 	r := &t.record
 	// A record that cannot be read is left for a survey to report.
-	if err := r.Next(cart, wire.View(encoded)); err != nil || r.OwesWork() || r.LostAfter != 0 {
+	if err := r.Next(cart, wire.View(encoded)); err != nil || !r.Settled() || r.LostAfter != 0 {
 		w.Tag(owingTag)
 	}
-	if expiry := r.Expiry(); expiry != 0 {
+	if expiry := r.TendAfter(); expiry != 0 {
 		w.Tag(dueTag(expiry))
 	}
 	t.note.earliestStep = min(t.note.earliestStep, r.Step)
@@ -102,11 +102,11 @@ func (t *cartTagger) Note() []byte {
 	return wire.Bytes(wire.Bytes(wire.Int(nil, t.note.earliestStep), t.note.lowestKey), t.note.highestKey)
 }
 
-// hasWork reports whether a record owes work, or will once it is loaded.
+// hasWork reports whether a record owes a write, or will once it is loaded.
 func hasWork(meta *statedb.Meta, name string, r *carts.Record) bool {
 	isOutside := func(it carts.Item) bool { return !meta.Range.Contains(it.Key) }
 	straddles := r.Embedded && slices.ContainsFunc(r.Items, isOutside) // only a restore leaves such a one
-	return r.OwesWork() || straddles || needsCheck(meta, name, r)
+	return !r.Settled() || straddles || needsCheck(meta, name, r)
 }
 
 // mayHaveUntaggedWork reports, by a file's note, whether any of its records can have work without the owingTag.

@@ -61,7 +61,7 @@ func timeOf(origin, expiry time.Duration) carts.Time {
 // before their deadlines, so the driver hears nothing of them.
 func (m *Machine) reportStoredCart(name string, waiter *command.Call) {
 	s := &m.carts
-	if expiry := s.record.Expiry(); s.isFollowed || !s.record.Settled() || m.isSoon(s.expiry) || m.isSoon(expiry) {
+	if expiry := s.record.TendAfter(); s.isFollowed || !s.record.Settled() || m.isSoon(s.expiry) || m.isSoon(expiry) {
 		m.reportCart(name, s.encoded, waiter)
 	} else {
 		m.reportLater(expiry)
@@ -78,7 +78,7 @@ func (m *Machine) reportCart(name string, encoded []byte, waiter *command.Call) 
 	}
 	both := name + string(encoded) // in one allocation
 	u := carts.Update{Record: both[len(name):], Waiter: waiter}
-	u.Key, u.Time = both[:len(name)], timeOf(m.news.origin, m.carts.record.Expiry())
+	u.Key, u.Time = both[:len(name)], timeOf(m.news.origin, m.carts.record.TendAfter())
 	u.RecordBytes = int32(len(encoded))
 	m.news.updates = append(m.news.updates, u)
 }

@@ -296,7 +296,7 @@ func (m *Machine) moveCart(p deadlined, over func(time.Duration) time.Duration) 
 	if !r.Adjustment {
 		m.moveExpiry(expiry, r.Expiry())
 	}
-	m.reportLater(r.Expiry())
+	m.reportLater(r.TendAfter())
 	m.payload = r.Append(statedb.AppendTimestamp(m.payload[:0], statedb.Forever), name, m.meta.Format)
 	m.trees.Put(statedb.Carts, p.name, m.payload)
 	m.record(name)

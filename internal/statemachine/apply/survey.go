@@ -60,16 +60,19 @@ func (s *Surveyor) Run(yield func()) (_ carts.Survey, err error) {
 		stretch, err = s.chooseStretch()
 	}
 	if err == nil && !stretch.IsEmpty() {
-		err = s.findDue(stretch)
+		err = s.findDue(&stretch)
 	}
 	if err == nil && s.scope.UnsettledFrom != "" {
 		err = s.findUnsettled()
 	}
-	if err == nil && invariants.Enabled {
+	if slices.SortStableFunc(s.found.Soon, byExpiry); err == nil && invariants.Enabled {
 		err = s.assertComplete(stretch)
 	}
-	slices.SortStableFunc(s.found.Soon, func(a, b carts.Appointment) int { return cmp.Compare(a.Due, b.Due) })
 	return s.found, err
+}
+
+func byExpiry(a, b carts.Appointment) int {
+	return cmp.Compare(a.Expiry, b.Expiry)
 }
 
 // boundsFrom covers the range's pairs from those of a key on.
@@ -108,15 +111,10 @@ func (s *Surveyor) chooseStretch() (carts.Stretch, error) {
 	}
 	pages := 0
 	for _, tag := range slices.Sorted(maps.Keys(pagesByTag)) {
-		// A crowd gets a stretch to itself, so that its names can be taken in any order.
-		isTooMuch := pages > 0 && pages+pagesByTag[tag] > s.scope.Limit && tag > dueTag(s.now)
-		if isTooMuch || tag >= to {
+		if isTooMuch := pages >= s.scope.Limit && tag > dueTag(s.now); isTooMuch || tag >= to {
 			to = min(to, tag)
 			s.leaveOut(firstExpiry(tag))
 			break
-		}
-		if pages == 0 && pagesByTag[tag] > s.scope.Limit {
-			to = min(to, max(tag, dueTag(s.now))+1)
 		}
 		pages += pagesByTag[tag]
 	}
@@ -136,20 +134,20 @@ func (s *Surveyor) leaveOut(expiry time.Duration) {
 }
 
 // search has take called for each pair that is wanted and up to date, from those of a key on. It returns the key from
-// which to go on, if it has used up its work or its limit. take returns the key that it has kept.
+// which to go on, if it has used up its work or its limit. take reports whether there is room for more.
 func (s *Surveyor) search(
-	from string, search sortedrun.Search, wants func(name, value []byte) (bool, error), take func() string,
+	from string, search sortedrun.Search, wants func(name, value []byte) (bool, error), take func() bool,
 ) (next string, _ error) {
 	const pairsPerYield = 1024
 	var malformed error
 	var lastKey []byte // once the search is only finishing the pairs of a key, which it must not part
-	pairs, yieldAt, room := 0, pairsPerYield, s.scope.Limit
+	pairs, yieldAt, hasRoom := 0, pairsPerYield, true
 	search.Look = func(name, value []byte) (isWanted, goesOn bool) {
 		if pairs += 1 + (len(name)+len(value))/surveyBytesPerPair; pairs >= yieldAt {
 			yieldAt = pairs + pairsPerYield
 			s.yield()
 		}
-		if pairs > maxSurveyPairs || room <= 0 {
+		if pairs > maxSurveyPairs || !hasRoom {
 			if key, _ := statedb.SplitName(name); lastKey == nil {
 				lastKey = []byte(key)
 			} else if key != string(lastKey) {
@@ -162,30 +160,52 @@ func (s *Surveyor) search(
 		}
 		return isWanted, malformed == nil
 	}
-	search.Take = func(_, _ []byte) { room -= 1 + len(take())/carts.UsualKeyBytes }
+	search.Take = func(_, _ []byte) { hasRoom = take() }
 	err := s.excerpt.Search(s.boundsFrom(from), &search)
 	return next, cmp.Or(err, malformed)
 }
 
-func (s *Surveyor) findDue(stretch carts.Stretch) error {
+// weightOf returns how often a finding counts towards the limit.
+func weightOf(key string) int { return 1 + len(key)/carts.UsualKeyBytes }
+
+// findDue may shorten the stretch.
+func (s *Surveyor) findDue(stretch *carts.Stretch) error {
 	var last carts.Appointment
-	tags := tagsOf(stretch)
+	tags, weight := tagsOf(*stretch), 0
 	wants := func(name, value []byte) (_ bool, err error) {
 		if last, err = s.appointmentOf(name, value); last.Due != 0 && dueTag(last.Expiry) >= tags.To {
 			s.leaveOut(last.Expiry) // it may be in a run that has no tags
 		}
 		return last.Due != 0 && tags.Contains(dueTag(last.Expiry)), err
 	}
-	next, err := s.search(stretch.Key, sortedrun.Search{Tags: tags}, wants, func() string {
+	next, err := s.search(stretch.Key, sortedrun.Search{Tags: tags}, wants, func() bool {
 		last.Key = strings.Clone(last.Key)
 		s.found.Soon = append(s.found.Soon, last)
-		return last.Key
+		if weight += weightOf(last.Key); weight >= s.scope.Limit {
+			weight = s.keepSoonest(&tags)
+		}
+		return weight < s.scope.Limit
 	})
-	if stretch.Key = next; next != "" {
-		s.found.Rest = stretch
-		s.leaveOut(stretch.To) // the pairs that have no tags today may have some by the next survey, which would miss them
+	if stretch.To = firstExpiry(tags.To); next != "" {
+		s.found.Rest = carts.Stretch{From: stretch.From, To: stretch.To, Key: next}
+		s.leaveOut(stretch.To) // the later pairs that have no tags may have some by the next survey, which would miss them
 	}
 	return err
+}
+
+// keepSoonest shortens a span of tags so that it has about half of the findings, and returns the weight of those.
+// The span keeps its first tag, and all that are overdue.
+func (s *Surveyor) keepSoonest(tags *sortedrun.TagSpan) (weight int) {
+	if leastTo := max(tags.From, dueTag(s.now)) + 1; leastTo < tags.To {
+		slices.SortStableFunc(s.found.Soon, byExpiry)
+		tags.To = max(dueTag(s.found.Soon[len(s.found.Soon)/2].Expiry), leastTo)
+		s.found.Soon = slices.DeleteFunc(s.found.Soon, func(a carts.Appointment) bool { return dueTag(a.Expiry) >= tags.To })
+		s.leaveOut(firstExpiry(tags.To))
+	}
+	for i := range s.found.Soon {
+		weight += weightOf(s.found.Soon[i].Key)
+	}
+	return weight
 }
 
 // appointmentOf returns that of a pair, whose Due is zero if it needs none. Its key lies in the name.
@@ -195,7 +215,7 @@ func (s *Surveyor) appointmentOf(name, value []byte) (a carts.Appointment, err e
 	case statedb.IsCartName(name):
 		_, encoded := statedb.SplitTimestamp(value)
 		err = s.record.Skim(wire.View(encoded))
-		expiry, a.RecordBytes = s.record.Expiry(), int32(len(encoded))
+		expiry, a.RecordBytes = s.record.TendAfter(), int32(len(encoded))
 	case statedb.IsShortName(name):
 		expiry, _ = decodeListed(value)
 		a.Row = true
@@ -206,7 +226,7 @@ func (s *Surveyor) appointmentOf(name, value []byte) (a carts.Appointment, err e
 }
 
 func (s *Surveyor) findUnsettled() (err error) {
-	var last string
+	last, weight := "", 0
 	search := sortedrun.Search{
 		Tags:       sortedrun.TagSpan{From: owingTag, To: owingTag + 1},
 		ReadsWhole: func(note []byte) bool { return mayHaveUntaggedWork(&s.meta, note) },
@@ -215,9 +235,9 @@ func (s *Surveyor) findUnsettled() (err error) {
 		last, _ = statedb.SplitName(name)
 		return s.isUnsettled(name, value)
 	}
-	s.found.NextUnsettled, err = s.search(s.scope.UnsettledFrom, search, wants, func() string {
-		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(last))
-		return last
+	s.found.NextUnsettled, err = s.search(s.scope.UnsettledFrom, search, wants, func() bool {
+		s.found.Unsettled, weight = append(s.found.Unsettled, strings.Clone(last)), weight+weightOf(last)
+		return weight < s.scope.Limit
 	})
 	return err
 }
@@ -254,6 +274,7 @@ func (s *Surveyor) assertComplete(stretch carts.Stretch) error {
 		}
 		return true
 	})
+	slices.SortStableFunc(whole.Soon, byExpiry)
 	isSame := slices.Equal(whole.Soon, s.found.Soon) && slices.Equal(whole.Unsettled, s.found.Unsettled)
 	if err == nil && (!isSame || s.found.Later.OrEarlier(whole.Later) != s.found.Later) {
 		panic(fmt.Sprintf("r%d: %+v finds %+v by tags, and %+v by a scan", s.meta.Range.ID, s.scope, s.found, whole))
