@@ -108,7 +108,7 @@ func (n *node) tendWhileDue(cart string, mostSteps int) (steps, mostBytes int) {
 	for m := n.owner(cart); steps < mostSteps; steps++ {
 		must(n.t, m.Save())
 		m.ReportCarts(true)
-		surveyor := m.Surveyor(carts.Scope{Before: n.now + time.Second, Limit: 10})
+		surveyor := m.Surveyor(carts.Scope{Before: n.now + time.Second, Limit: 100})
 		found, err := surveyor.Run(func() {})
 		if must(n.t, err); len(found.Soon) == 0 {
 			break

@@ -170,7 +170,10 @@ func (s *story) del(l line) string {
 
 func (s *story) stockSet(l line) string {
 	s.ids++
-	s.send(l, command.Command{Op: command.StockSet, N: arg[int64](l, "count", 0), ID: strconv.Itoa(s.ids)})
+	set := command.Command{Op: command.StockSet, N: arg[int64](l, "count", 0), ID: strconv.Itoa(s.ids)}
+	if answer := s.send(l, set); answer == "TRYAGAIN" {
+		return answer
+	}
 	return s.get(l)
 }
 
