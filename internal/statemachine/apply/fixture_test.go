@@ -32,6 +32,8 @@ type node struct {
 	disk      *disk.Disk
 	env       *Env
 	poolBytes int64 // of its buffer pool. With none, its ranges are not served, as if it followed them.
+	fileBytes int64 // see statedb.Config
+	lacksTags bool  // it writes files as builds did before they had tags
 	onEvent   func(observe.Event)
 	scouted   func([]*command.Call) *Lookahead // if it is set, it returns the look-ups of each entry that has calls
 
@@ -70,10 +72,13 @@ func (n *node) Took(observe.Stage, time.Duration) {}
 func (n *node) SlowEntry(observe.SlowEntry) {}
 
 func (n *node) open() {
+	newTagger := NewTagger
+	if n.lacksTags {
+		newTagger = nil
+	}
 	store, err := statedb.Open(statedb.Config{
-		NewTagger: NewTagger,
-		FS:        n.disk.Mount(nil), Dir: "/state", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
-		BufferPool: bufferpool.New(n.poolBytes),
+		FS: n.disk.Mount(nil), Dir: "/state", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
+		BufferPool: bufferpool.New(n.poolBytes), FileBytes: n.fileBytes, NewTagger: newTagger,
 	})
 	must(n.t, err)
 	rt := world.New(uint64(n.now), nil).Spawn(0)

@@ -181,31 +181,29 @@ func (s *Surveyor) findDue(stretch *carts.Stretch) error {
 	next, err := s.search(stretch.Key, sortedrun.Search{Tags: tags}, wants, func() bool {
 		last.Key = strings.Clone(last.Key)
 		s.found.Soon = append(s.found.Soon, last)
-		if weight += weightOf(last.Key); weight >= s.scope.Limit {
-			weight = s.keepSoonest(&tags)
-		}
+		weight += weightOf(last.Key)
 		return weight < s.scope.Limit
 	})
-	if stretch.To = firstExpiry(tags.To); next != "" {
+	if weight >= s.scope.Limit {
+		s.keepSoonest(stretch)
+	}
+	if next != "" {
 		s.found.Rest = carts.Stretch{From: stretch.From, To: stretch.To, Key: next}
 		s.leaveOut(stretch.To) // the later pairs that have no tags may have some by the next survey, which would miss them
 	}
 	return err
 }
 
-// keepSoonest shortens a span of tags so that it has about half of the findings, and returns the weight of those.
-// The span keeps its first tag, and all that are overdue.
-func (s *Surveyor) keepSoonest(tags *sortedrun.TagSpan) (weight int) {
-	if leastTo := max(tags.From, dueTag(s.now)) + 1; leastTo < tags.To {
-		slices.SortStableFunc(s.found.Soon, byExpiry)
-		tags.To = max(dueTag(s.found.Soon[len(s.found.Soon)/2].Expiry), leastTo)
-		s.found.Soon = slices.DeleteFunc(s.found.Soon, func(a carts.Appointment) bool { return dueTag(a.Expiry) >= tags.To })
-		s.leaveOut(firstExpiry(tags.To))
+// keepSoonest shortens a stretch that has proved too full, so that it has about half of the findings. It keeps its
+// first tag, and all that are overdue. So the order of names, in which a stretch is gone through, makes nothing late.
+func (s *Surveyor) keepSoonest(stretch *carts.Stretch) {
+	slices.SortStableFunc(s.found.Soon, byExpiry)
+	leastTo := max(tagsOf(*stretch).From, dueTag(s.now)) + 1
+	if to := firstExpiry(max(dueTag(s.found.Soon[len(s.found.Soon)/2].Expiry), leastTo)); to < stretch.To {
+		s.found.Soon = slices.DeleteFunc(s.found.Soon, func(a carts.Appointment) bool { return a.Expiry >= to })
+		stretch.To = to
+		s.leaveOut(to)
 	}
-	for i := range s.found.Soon {
-		weight += weightOf(s.found.Soon[i].Key)
-	}
-	return weight
 }
 
 // appointmentOf returns that of a pair, whose Due is zero if it needs none. Its key lies in the name.
