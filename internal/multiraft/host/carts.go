@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
@@ -51,27 +52,37 @@ func (a *applier) leadCarts() {
 	a.carts = cartDuty{leading: true, span: a.machine.Meta().Range.Span, format: a.machine.Meta().Format}
 	a.machine.ReportCarts(true)
 	a.group.host.cfg.Carts.Lead(a.group.id, a.surveyCarts)
-	a.countCarts()
+	if a.machine.NeedsCount() {
+		a.group.host.cartCounts.add(a.countCarts)
+	}
 }
 
-// countCarts completes the machine's tally in the background, if need be. Nothing but the gauges waits for that.
-func (a *applier) countCarts() {
-	h, count := a.group.host, a.machine.BeginCount()
-	if count == nil {
-		return
-	}
-	h.pools.count.Submit(sched.Func(func() {
-		if h.failed(count.Run(h.cfg.Runtime.Yield)) {
-			return
-		}
-		a.do(func() error {
-			if a.machine != nil {
-				a.machine.EndCount(count)
-				a.updateDriver()
-			}
+// countCarts completes the machine's tally with processor time that nothing else wants. Only the gauges wait for that.
+// Ranges take turns, since a count keeps the runs that it reads from being freed.
+func (a *applier) countCarts(done func()) {
+	h := a.group.host
+	a.do(func() error {
+		if a.machine == nil || !a.carts.leading || !a.machine.NeedsCount() {
+			done()
 			return nil
-		})
-	}))
+		}
+		count := a.machine.BeginCount()
+		h.pools.count.Submit(sched.Func(func() {
+			defer done()
+			if !h.failed(count.Run(h.cfg.Runtime.Yield)) {
+				a.do(func() error { return a.endCount(count) })
+			}
+		}))
+		return nil
+	})
+}
+
+func (a *applier) endCount(count *apply.Count) error {
+	if a.machine != nil {
+		a.machine.EndCount(count)
+		a.updateDriver()
+	}
+	return nil
 }
 
 func (a *applier) resignCarts() {

@@ -171,11 +171,11 @@ type Host struct {
 	env      apply.Env
 	excuses  excuses
 
-	pools    pools
-	listings listingQueue
-	wheel    *sched.Wheel
-	ranges   *registry
-	route    atomic.Pointer[Route] // nil until SetRoute
+	pools                pools
+	listings, cartCounts turns
+	wheel                *sched.Wheel
+	ranges               *registry
+	route                atomic.Pointer[Route] // nil until SetRoute
 
 	// On a call's way:
 	admission    *admission.Controller

@@ -22,7 +22,8 @@ import (
 // tally is that of a key's range, once it has been counted.
 func (n *node) tally(key string) carts.Tally {
 	m := n.owner(key)
-	if count := m.BeginCount(); count != nil {
+	if m.NeedsCount() {
+		count := m.BeginCount()
 		must(n.t, count.Run(func() {}))
 		m.EndCount(count)
 	}

@@ -17,18 +17,20 @@ type Count struct {
 	found   carts.Tally
 }
 
-// BeginCount returns a Count, which must be Run, or nil if the machine needs none.
-func (m *Machine) BeginCount() *Count {
+// NeedsCount reports whether the tally may be wrong, and no Count that will mend it has begun.
+func (m *Machine) NeedsCount() bool {
 	n := &m.news
-	if n.count != nil && n.count.of.Epoch == m.meta.Range.Epoch {
-		return nil
-	}
-	n.count, n.tally = &Count{of: m.meta.Range}, carts.Tally{}
 	if !m.trees.Has(statedb.Carts) {
-		return nil
+		n.count, n.tally = &Count{of: m.meta.Range}, carts.Tally{}
 	}
-	n.count.excerpt = m.trees.Excerpt(statedb.Carts, statedb.Carts.Bounds(m.meta.Range.Span))
-	return n.count
+	return n.count == nil || n.count.of.Epoch != m.meta.Range.Epoch
+}
+
+// BeginCount returns a Count, which must be Run.
+func (m *Machine) BeginCount() *Count {
+	count := &Count{of: m.meta.Range, excerpt: m.trees.Excerpt(statedb.Carts, statedb.Carts.Bounds(m.meta.Range.Span))}
+	m.news.count, m.news.tally = count, carts.Tally{}
+	return count
 }
 
 // Run makes the count, on any goroutine. It calls yield every so often.
