@@ -57,7 +57,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A cart is one record that decides, and its lines take units and no locks](carts-in-the-server.md) | The model left out the ttl, and two bugs hid there. |
 | [A part sale carries the time of its step, and not a total](part-sales.md) | We first had each line keep its total sold, which is lost when an empty line is forgotten. |
 | [One driver a node finishes carts, and keeps in memory only what is due](cart-driver.md) | Carts that waited for one dead range stopped every expiry on their node. |
-| [Expiry and listings need indexes of carts, which are not built yet](indexes-of-carts.md) | We gave idle ranges a share of the memory for expiries, and let listings queue with the feed. |
+| [Each file of carts lists its pages by deadline and by key](indexes-of-carts.md) | We had planned on the earliest deadline of each page, which ended carts would have made useless. |
 | [A Go cart is named after one of its keys, and its hold is an id on each](naming-carts.md) ([superseded](bugs/go-refused-commit-sells-on-repeat.md)) | We called a double sale a limit. An independent review met it in 10 carts of 30. |
 | [A row keeps one signed count, and the shortfall is derived](shortfall.md) | We took `on_hand` to be unchanged by expiry, and let `FORCE` be an id. |
 | [What carts cost a caller](timing-carts.md) | We judged the goal missed on a busy machine. On a quiet one it was met, by the commit alone. |

@@ -38,8 +38,9 @@
 //
 // # Carts
 //
-// Package cartdriver finishes carts. A new leader finds its work by a survey: a background scan of the range's tree of
-// carts. That also puts the carts which expire within 30 s on the range's docket, so the others take no memory.
+// Package cartdriver finishes carts. A new leader finds its work by a survey: a background search of the range's tree
+// of carts, by the tags of its files. Surveys also put the carts which expire within a minute on the range's docket, so
+// the others take no memory.
 //
 // A range that does not answer is tried with one write at a time. Once 64 wait for it, new carts that need it get
 // TRYAGAIN. The carts that wait hold up no others, and beyond 1/128 of --memory the driver forgets them until the range

@@ -38,6 +38,9 @@
 // all of a tree, a pass rewrites each file by itself, without the pairs that a newer run hides or another range owns.
 // So deletes, overwrites, extensions and the ends of holds give their space back in a range of any size.
 //
+// A file of the carts also lists its pages by tags: by when their carts are due, and by the keys that those hold. The
+// lists lie between its pages and its index, take about 10 bytes for a cart of three lines, and are not kept in memory.
+//
 // # A disk that fills
 //
 // Each use of the disk leaves the room that the more important ones need. So a node gives way in steps, as its free

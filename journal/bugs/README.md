@@ -707,6 +707,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A restore took 90 times its data in memory](restore-overruns-memory.md)
 - [Abandoned carts expired ever later beside many idle ranges](steady-carts-expire-ever-later.md)
 - [A few listings of holds stopped the feed for over a minute](listing-holds-stalls-the-feed.md)
+- [Millions of open carts made new leaders late, and listings fail](open-carts-slow-leaders-and-listings.md)
 - [One node that the operator's machine could not reach stopped every backup](one-dead-link-stops-backups.md)
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)

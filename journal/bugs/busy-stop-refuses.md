@@ -31,7 +31,7 @@ An independent review of the system's limits then had up to 60,508 attempts refu
 | `/readyz` looked only at the log. | It also waits until the files of every range in which the node votes have been read, as far as memory allows. The script's minute is gone. |
 | An heir took its new ranges' calls for a surge. | [It is told their rates](../a-pause-is-no-overload.md#admission). |
 | The steps of a handover chose heirs by heartbeats that did not show the last step, and so chose one twice. | One balancer counts all the steps. The test of a busy stop had failed with 4 seeds of 32, and now does with none. |
-| A new leader reads all of a range's open carts. | **None.** With 260,000 carts in each range, that took 0.3 to 1.5 s of an heir's one core in the 4 s after a stop: 16 to 46% of its work, in five profiles. It needs an index of carts by their times. |
+| A new leader reads all of a range's open carts. | [Tags in the files of carts](../indexes-of-carts.md), which came after the runs below. With 260,000 carts in each range, that took 0.3 to 1.5 s of an heir's one core in the 4 s after a stop: 16 to 46% of its work, in five profiles. |
 
 Three one-core nodes with six million open carts were each stopped twice, as soon as the last was ready, at 4,500 carts a second, on a busy shared machine. With the first and third fixes, three runs had 333,003, 304 and 17 attempts refused.
 We did not trace the first of those. With the second fix too, two runs had none, and their slowest commands took 163 and 169 ms. **No roll has been run at full size, or with cold files, since.** `larch node can-stop` does not ask whether a node is warm.

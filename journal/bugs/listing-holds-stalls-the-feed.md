@@ -14,7 +14,7 @@ The second is needed because a call from another node carries no deadline. It al
 
 **Cost.** A node reads one such listing at a time, where it read two or more.
 
-**What remains.** A listing still takes about 0.4 s for each million open carts in its range, so beside several million it is always `TRYAGAIN`. That needs [an index by key](../indexes-of-carts.md).
-A listing from another node that has begun is read to its end. With those 32 callers, nearly every listing is still `TRYAGAIN`, while a single caller gets all its answers.
+**Later.** A listing still read all the range's carts, and with those 32 callers nearly every one was `TRYAGAIN`. It now [reads only its key's](open-carts-slow-leaders-and-listings.md).
+A listing from another node that has begun is still read to its end.
 
 **Tests.** `TestOtherLongReadsDoNotQueueBehindListingsOfHolds`, `TestAListingOfHoldsIsNotMadeOnceItsCallerMayHaveGone` and `TestAPageOfHoldsThatIsAbandonedMidwayGivesNoAnswer`.

@@ -14,6 +14,6 @@ Dividing by the number of dockets would have been simpler. But one cart due in e
 
 **Cost.** A survey that finds something sorts the sizes of the node's dockets. A command costs nothing more.
 
-**What remains.** A range still expires at most one docket for each survey. [An index by deadline](../indexes-of-carts.md) would end that.
+**Later.** A range still expired at most one docket for each 250 ms. Surveys now [go on from one another](../indexes-of-carts.md), without a pause.
 
 **Tests.** `TestSteadyExpiriesAreOnTimeBesideACrowdAndManyQuietRanges`, which was 9.8 s late without the fix, and `TestDocketsThatAreCutToShareMemoryLoseNoExpiry`.

@@ -153,6 +153,22 @@ var _ = register([]bug{
 	}},
 })
 
+// These break the tags by which carts are found.
+var _ = register([]bug{
+	{name: "tags-find-hidden-carts", unit: "statemachine/apply", edits: []edit{
+		{"storage/sortedrun/search.go", "anyHides(within[:m.Source()], m.Key)", "anyHides(nil, m.Key)"},
+	}},
+	{name: "tags-trusted-though-damaged", unit: "statemachine/apply", edits: []edit{
+		{"storage/sortedrun/search.go", "if isSound {", "if isSound || true {"},
+	}},
+	{name: "tags-miss-carts-in-doubt", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/carttags.go", "|| mayStraddle || mayBeInDoubt", "|| mayStraddle && mayBeInDoubt"},
+	}},
+	{name: "docket-forgets-what-it-leaves-out", unit: "routing/cartdriver", edits: []edit{
+		{"routing/cartdriver/docket.go", "; leftOut.Due != 0 {", "; false {"},
+	}},
+})
+
 // These break the driver, and what lines do to rows and to full disks.
 var _ = register([]bug{
 	{name: "cart-new-leader-finds-no-work", edits: []edit{

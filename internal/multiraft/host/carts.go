@@ -157,7 +157,16 @@ func (a *applier) surveyCarts(scope carts.Scope, done func(carts.Survey)) {
 			workers = h.pools.backlog
 		}
 		workers.Submit(sched.Func(func() {
-			if survey, err := surveyor.Run(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
+			yieldSparingly := sched.YieldSparingly(h.cfg.Runtime)
+			survey, err := surveyor.Run(func() {
+				// Most backlogs have only ended carts, and come just as the node has taken on another's callers.
+				if scope.IsBacklog && !surveyor.HasFindings() {
+					h.cfg.Runtime.Yield()
+				} else {
+					yieldSparingly()
+				}
+			})
+			if !h.failed(err) {
 				done(survey)
 			}
 		}))

@@ -71,6 +71,9 @@ func (s *Surveyor) Run(yield func()) (_ carts.Survey, err error) {
 	return s.found, err
 }
 
+// HasFindings reports whether the survey has come upon anything that is due. Only its yield may call this.
+func (s *Surveyor) HasFindings() bool { return len(s.found.Soon) > 0 }
+
 func byExpiry(a, b carts.Appointment) int {
 	return cmp.Compare(a.Expiry, b.Expiry)
 }
