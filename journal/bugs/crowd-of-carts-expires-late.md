@@ -19,4 +19,20 @@ larch bench --local --profile larchmont --keys 20000000 --rate 12000 --time-scal
   --warmup 5s --duration 16s --fault crowd --fault-size 100000 --fault-for 10s
 ```
 
+**Since [files list what is due](../indexes-of-carts.md),** the other carts of a range add nothing, and surveys take 1 to 3% of the work. What is left is the expiries themselves.
+One four-core node without peers had a million carts of three lines fall due in one range. Each row is one run, on a shared machine, with a till adding to another key of that range.
+
+| | Free after, s | The till's usual and slowest write, ms |
+|---|--:|--:|
+| Surveys that read everything | 11.8 | 6, 28 |
+| Surveys by tags | 10.9; 10.5 | 10, 38; 7, 28 |
+| That, with a pace that rises sixteen times as fast, to four times the most | 7.6; 7.7 | 51, 159; 53, 107 |
+
+We did not keep that pace: it misses 2 s all the same, and the store's callers pay. Each expiry takes about 5 µs of the range's one apply worker, and 20 µs of its leader's cores in all.
+So no order of today's commands can end a million in under 5 s, and a command for many carts would save only part of the 20.
+
+To reach 2 s, the units must come free without a write, as those of single holds do. A leader knows of a crowd a minute ahead, and a crowd takes longer to reserve than to expire.
+So it could have each cart move its units into its keys' indexes of expiries beforehand, and tidy the records afterwards. Every later command on such a cart would have to take that back, and splits, skips, exports and
+recoveries would have to know of it. That is a new format, and nobody has built it.
+
 **Test.** `TestALineIsFreeTwoSecondsAfterItsTTLHoweverBusyItsDriver`, which is expected to fail.

@@ -93,6 +93,10 @@ func (r *listedKeys) survey(scope carts.Scope, done func(carts.Survey)) {
 // at is a time in a range whose clock is the local one.
 func at(due time.Duration) carts.Time { return carts.Time{Due: due, Expiry: due} }
 
+func keyDueAt(key string, due time.Duration) carts.Appointment {
+	return carts.Appointment{Subject: carts.Subject{Key: key, Row: true}, Time: at(due)}
+}
+
 func near() time.Duration { return 0 }
 
 func TestACrowdBeyondItsDocketIsFoundOnceAndSettledOnce(t *testing.T) {
@@ -127,7 +131,7 @@ func TestSlowSurveysMakeNoExpiryLate(t *testing.T) {
 	rt, r := w.Spawn(0), &listedKeys{surveyTime: 10 * time.Second}
 	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: 1 << 20, RoundTrip: near})
 	for due := 15 * time.Minute; due < 15*time.Minute+length; due += gap {
-		r.waiting = append(r.waiting, carts.Appointment{Subject: carts.Subject{Key: due.String(), Row: true}, Time: at(rt.Now() + due)})
+		r.waiting = append(r.waiting, keyDueAt(due.String(), rt.Now()+due))
 	}
 	r.driver.Lead(1, r.survey)
 	w.Run(30 * time.Minute)
@@ -148,7 +152,7 @@ func TestWhatIsDueNowDoesNotWaitForTheBacklog(t *testing.T) {
 		if i < old {
 			due = time.Second
 		}
-		r.waiting = append(r.waiting, carts.Appointment{Subject: carts.Subject{Key: fmt.Sprint(i), Row: true}, Time: at(due)})
+		r.waiting = append(r.waiting, keyDueAt(fmt.Sprint(i), due))
 	}
 	r.driver.Lead(1, r.survey)
 	if w.Run(2100 * time.Millisecond); len(r.waiting) != old || r.latest > 100*time.Millisecond {
@@ -166,20 +170,21 @@ func TestNoExpiryIsLostHoweverLittleMemoryTheDriverHas(t *testing.T) {
 		rt, r, random := w.Spawn(0), new(listedKeys), rand.New(rand.NewPCG(seed, 0))
 		r.surveyTime = time.Duration(random.IntN(100)) * time.Millisecond
 		maxBytes := int64(2<<10) << random.IntN(6)
-		r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: maxBytes, RoundTrip: near})
+		workers := rt.Pool("driver", 1)
+		r.driver = New(Config{Runtime: rt, Workers: workers, Router: r, MaxBytes: maxBytes, RoundTrip: near})
 		r.driver.Lead(1, r.survey)
 		for burst := range 30 {
 			ttl, spread := time.Duration(random.IntN(90_000))*time.Millisecond, random.IntN(3)*2000+1
 			for i := range random.IntN(100) {
-				a := carts.Appointment{Subject: carts.Subject{Key: fmt.Sprint(random.Uint32(), "/", burst, "/", i), Row: true}}
-				a.Time = at(rt.Now() + ttl + time.Duration(1+random.IntN(spread))*time.Millisecond)
+				key := fmt.Sprint(random.Uint32(), "/", burst, "/", i)
+				a := keyDueAt(key, rt.Now()+ttl+time.Duration(1+random.IntN(spread))*time.Millisecond)
 				r.waiting = append(r.waiting, a)
 				r.driver.Update(1, []carts.Update{{Appointment: a}}, carts.Tally{})
 			}
 			w.Run(time.Duration(random.IntN(3000)) * time.Millisecond)
 		}
 		if w.Run(2 * time.Minute); len(r.waiting) != 0 || r.latest > 5*time.Second || r.driver.docketBytes != 0 {
-			t.Errorf("seed %d: with %d bytes, %d keys wait, and one was %v late", seed, maxBytes, len(r.waiting), r.latest)
+			t.Errorf("seed %d: %d keys wait, and one was %v late", seed, len(r.waiting), r.latest)
 		}
 	}
 }

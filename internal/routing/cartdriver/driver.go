@@ -57,7 +57,7 @@ type Driver struct {
 
 	mu    sync.Mutex
 	inbox inbox
-	// tallies are those of the ranges that are led. A change of one gives the worker nothing to do, and does not wake it.
+	// tallies are those of the ranges that are led. A change of one does not wake the worker.
 	tallies map[keyspace.RangeID]carts.Tally
 
 	// The worker writes these, and any goroutine may read them.

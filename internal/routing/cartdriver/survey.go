@@ -15,7 +15,7 @@ import (
 const (
 	// lookahead is what counts as soon. A range whose carts keep expiring is surveyed a little more often.
 	lookahead = carts.Lookahead
-	// firstLookahead is that of a new leader. Its node may have hundreds of such ranges, and what is due now comes first.
+	// firstLookahead is that of a new leader. Its node may have hundreds, and what is due now comes first.
 	firstLookahead = 3 * time.Second
 	// leastLead is how long a survey has at least, before the first appointment that it is to find.
 	leastLead = time.Second

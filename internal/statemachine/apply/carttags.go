@@ -16,8 +16,8 @@ import (
 
 // This file says which tags the pairs in the tree of carts have. The tags and the note are part of the disk format.
 //
-// Invariant: a file's tags and note depend on its pairs alone, since splits, merges, snapshots and restores give files to
-// other ranges. A pair has every tag by which a survey or a listing could want it.
+// Invariant: a file's tags and note depend on its pairs alone, since splits, merges, snapshots and restores give
+// files to other ranges. A pair has every tag by which a survey or a listing could want it.
 
 const (
 	// owingTag is that of a record which is not settled.

@@ -33,7 +33,7 @@ const (
 type Surveyor struct {
 	trees   *statedb.Range
 	excerpt statedb.Excerpt
-	// meta is a shallow copy of the range's. A survey uses only the fields that are replaced, and never changed in place.
+	// meta is a shallow copy of the range's. A survey uses only fields that are never changed in place.
 	meta   statedb.Meta
 	origin time.Duration
 	now    time.Duration // by the range's clock
@@ -192,7 +192,8 @@ func (s *Surveyor) findDue(stretch *carts.Stretch) error {
 	}
 	if next != "" {
 		s.found.Rest = carts.Stretch{From: stretch.From, To: stretch.To, Key: next}
-		s.leaveOut(stretch.To) // the later pairs that have no tags may have some by the next survey, which would miss them
+		// The rest will pass over what is due later, once the runs that are now in memory have gone to files.
+		s.leaveOut(stretch.To)
 	}
 	return err
 }

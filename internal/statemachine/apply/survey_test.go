@@ -56,7 +56,9 @@ func (n *node) survey(m *Machine, scope carts.Scope) (found carts.Survey, pairs 
 }
 
 // surveyAll goes through all of a range's work as a driver would, and calls between after each survey.
-func (n *node) surveyAll(m *Machine, limit int, between func()) (due map[carts.Subject]time.Duration, unsettled []string) {
+func (n *node) surveyAll(
+	m *Machine, limit int, between func(),
+) (due map[carts.Subject]time.Duration, unsettled []string) {
 	m.ReportCarts(true)
 	defer m.ReportCarts(false)
 	due = map[carts.Subject]time.Duration{}
@@ -101,7 +103,8 @@ func (s *shop) keyOf(store int, kind string, among int) string {
 func (s *shop) sendSome() {
 	for range s.random.IntN(150) {
 		store := s.random.IntN(2)
-		cart, ttl := s.keyOf(store, "cart", 600), time.Duration(1+s.random.IntN(40))*time.Duration(1+s.random.IntN(3))*time.Second
+		cart := s.keyOf(store, "cart", 600)
+		ttl := time.Duration(1+s.random.IntN(40))*time.Duration(1+s.random.IntN(3))*time.Second
 		switch s.versions++; s.random.IntN(10) {
 		case 0:
 			s.send(s.request(cart, command.Command{Op: command.CartRelease}))
@@ -154,13 +157,14 @@ func (s *shop) check(m *Machine) {
 		}
 	})
 	if !maps.Equal(due, wantDue) || !slices.Equal(unsettled, wantUnsettled) {
-		s.t.Fatalf("%v: surveys find %v and %v, and a scan %v and %v", m.meta.Range, due, unsettled, wantDue, wantUnsettled)
+		s.t.Fatalf("surveys find %v and %v, and a scan %v and %v", due, unsettled, wantDue, wantUnsettled)
 	}
 	if tally := s.tally(statedb.FirstKey(m.meta.Range.Span)); tally != wantTally {
 		s.t.Fatalf("%v has the tally %+v, not %+v", m.meta.Range, tally, wantTally)
 	}
 	key := s.keyOf(s.random.IntN(2), "key", 20)
-	if holds, _ := s.cartsOn(key); s.owner(key) == m && !slices.Equal(holds, slices.Sorted(slices.Values(wantHolds[key]))) {
+	slices.Sort(wantHolds[key])
+	if holds, _ := s.cartsOn(key); s.owner(key) == m && !slices.Equal(holds, wantHolds[key]) {
 		s.t.Fatalf("%s is in the carts %v, not %v", key, wantHolds[key], holds)
 	}
 }
@@ -364,7 +368,7 @@ func TestTagsFindTheRecordsThatOnlyTheirRangeGivesWork(t *testing.T) {
 func TestDamagedTagsHideNoCart(t *testing.T) {
 	n := crowded(t, 300)
 	n.restartAs(false)
-	// The file of the carts has the only tags. They begin with the difference of two that are equal, for page after page.
+	// These are the postings of one tag, for page after page.
 	const postings = "\x00\x00\x00\x01\x00\x02\x00\x03"
 	flips := 0
 	for _, file := range n.disk.Files() {
