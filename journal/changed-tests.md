@@ -778,3 +778,8 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Test | What changed | Why |
 |---|---|---|
 | `TestAWriteThatReachedNoNodeIsNotInDoubt` | After the nodes are killed, the client gets a second and three turns of its event loop, where it had one turn. The assertion is the same. | On a crowded machine, TypeScript once ended as unknown. By reading, it had written to a connection whose close it had yet to see, for which that is the right answer. |
+
+## Scenarios that raced the mend
+
+`recover-sells-once`, `recover-mends-after-a-recount` and `recover-completes-a-sale` sent a command within 20 ms of the mend's start, and what the mend reported flipped with any change of the random draws.
+They now use `delay-mend`, so the command comes first, as their comments say. The first therefore reports a line of 0 where it had 3, and the second shows its stock-take's `TRYAGAIN`. All counts are as before.

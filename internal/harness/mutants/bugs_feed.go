@@ -27,7 +27,11 @@ var _ = register([]bug{
 		{feedSweep, "p.More = nextPair != 0", ""},
 	}},
 	{name: "ending-of-long-order-is-one-change", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/receipts.go", "size >= bytesPerChange &&", "size >= 1024*bytesPerChange &&"},
+		{"statemachine/apply/receipts.go", "size >= receiptBytesPerChange &&", "size >= 1024*receiptBytesPerChange &&"},
+		{"statemachine/apply/receipts.go", "false, receiptBytesPerChange)", "false, math.MaxInt)"},
+	}},
+	{name: "ending-of-long-order-is-one-entry", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/receipts.go", "false, receiptBytesPerChange)", "false, math.MaxInt)"},
 	}},
 	{name: "feed-ignores-trimming", unit: "statemachine/apply", edits: []edit{
 		{feedSweep, "trimmed > s.From && needsHistory", "trimmed > s.From && needsHistory && !needsHistory"},

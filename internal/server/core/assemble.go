@@ -93,7 +93,7 @@ func assemble(c *Core) (*Member, error) {
 		Wanted: func() int { return m.Directory.Fleet().Replicas }, Warm: m.Host.PrepareToLead,
 	})
 
-	m.mender = m.newMender(cfg.Logger)
+	m.mender = m.newMender(cfg)
 	m.Directory.OnChange(m.learn)
 	m.learnOfMend()
 	m.learnNodes()

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"log/slog"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -22,9 +21,10 @@ func (m *Member) newCartDriver(cfg Config) *cartdriver.Driver {
 }
 
 // newMender comes after the host is opened.
-func (m *Member) newMender(logger *slog.Logger) *cartaudit.Mender {
+func (m *Member) newMender(cfg Config) *cartaudit.Mender {
 	return cartaudit.NewMender(cartaudit.MenderConfig{
-		Runtime: m.rt, Router: m.Router, IsUnfinished: m.Directory.RecoveryIsUnfinished, Leads: m.leadsDirectory,
+		Runtime: m.rt, Router: m.Router, IsUnfinished: m.Directory.RecoveryIsUnfinished,
+		Leads:  func() bool { return m.leadsDirectory() && (cfg.DelaysMend == nil || !cfg.DelaysMend()) },
 		Finish: m.Directory.FinishRecovery,
 		Boundaries: func() (starts []string) {
 			for _, d := range m.Directory.Ranges() {
@@ -38,7 +38,7 @@ func (m *Member) newMender(logger *slog.Logger) *cartaudit.Mender {
 				return
 			}
 			for _, d := range differences {
-				logger.Info("mending a cart's line", "cart", d.Cart, "key", d.Key, "in_record", d.InRecord,
+				cfg.Logger.Info("mending a cart's line", "cart", d.Cart, "key", d.Key, "in_record", d.InRecord,
 					"in_line", d.InLine, "key_lacks_sale", d.Unsold, "record_lacks_sale", d.LostSale)
 			}
 			m.Directory.UpdateMendReport(func(old string) string { return cartaudit.DecodeReport(old).With(differences) }, done)

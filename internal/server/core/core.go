@@ -65,6 +65,8 @@ type Config struct {
 	Replace *directory.Welcome
 	// StandBy, if set, is why the folder must take no part in its cluster. The Core then never becomes a Member.
 	StandBy error
+	// DelaysMend, if set, keeps the node from mending after a recovery while it is true. It lets a test act first.
+	DelaysMend func() bool
 }
 
 // ErrNotMember is the answer of a node that has joined no cluster yet.

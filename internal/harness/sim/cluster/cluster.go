@@ -57,6 +57,8 @@ type Cluster struct {
 	Founder formats.Build
 	// Tampered says that a replica's state was altered on purpose, so that checksums may differ.
 	Tampered bool
+	// DelaysMend keeps every node from mending after a recovery.
+	DelaysMend bool
 	// HoldUp is for how long each request that a client now sends is held up on its way.
 	HoldUp time.Duration
 	// OnRefusal, if set, is the operator who finds that a machine's process has ended because of its build.

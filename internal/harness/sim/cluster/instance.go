@@ -93,7 +93,7 @@ func (l *instance) open() {
 			OpenFiles: c.Config.OpenFiles, FileBytes: c.Config.FileBytes, Anchor: l.fs.Anchor, Moved: !m.cloned && (m.Moved || m.staged()),
 		},
 		Region: m.region, Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
-		Processors: l.processors, Locate: m.locate,
+		Processors: l.processors, Locate: m.locate, DelaysMend: func() bool { return c.DelaysMend },
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)

@@ -18,6 +18,7 @@ func init() {
 	verbs["cart"], verbs["stock"], verbs["gauges"] = (*story).cart, (*story).stock, (*story).gauges
 	verbs["mark-step"] = (*story).markStep
 	verbs["late-write"], verbs["late-note"] = (*story).lateWrite, (*story).lateNote
+	verbs["delay-mend"] = func(s *story, _ line) string { s.DelaysMend = true; return "" }
 	verbs["await-mend"] = (*story).awaitMend
 	verbs["audit-carts"], verbs["many-carts"] = (*story).auditCarts, (*story).manyCarts
 }
@@ -177,6 +178,7 @@ func describeDifference(d cartaudit.Difference) string {
 
 // awaitMend waits until the cluster has mended its carts by itself, and shows the lines that it has found to differ.
 func (s *story) awaitMend(line) (text string) {
+	s.DelaysMend = false
 	s.Require("the mend ends", limit, func() bool {
 		leader, _ := s.Leader(keyspace.DirectoryRange)
 		isMending := func(m *cluster.Machine) bool { return m.Member() != nil && m.Member().Directory.RecoveryIsUnfinished() }

@@ -57,6 +57,7 @@
 //	late-write key=a hold=N [sell=N]        deliver a copy of that step's write; with forged, one that no record sent
 //	late-note                               deliver a note that all its lines took it
 //	audit-carts [mend]                      compare records with lines, as larch verify does
+//	delay-mend                              no node begins that mend until the next await-mend
 //	await-mend                              wait for the cluster's own mend after a recovery, and show what it found
 //
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
