@@ -35,11 +35,16 @@ const (
 	KeepForNone
 )
 
-// Vacate gives up what it can of the log's segments before a number.
+// Vacate gives up what it can of the log's segments before a number, or of all of them if that is zero.
 //
 // If what remains must be written again, it returns that. The host loads it on another worker, and calls Carry.
 func (r *Replica) Vacate(before uint32, keep Keep) *raftlog.Fetch {
 	r.processReady() // raft's unsent appends may refer to entries that are about to go
+	// The entries that no follower lacks may be all that is in the way, as when one has only just left.
+	rest := r.trimmer.vacate(before, KeepForAll)
+	if isOutOfTheWay := before != 0 && r.log.Pin() >= before; isOutOfTheWay || rest != nil || keep == KeepForAll {
+		return rest
+	}
 	return r.trimmer.vacate(before, keep)
 }
 
