@@ -178,6 +178,8 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"trim-entries":         &cfg.Host.TrimEntries,
 		"follower-patience":    &cfg.Host.FollowerPatience,
 		"tree-bytes":           &cfg.Host.TreeBytes,
+		"log-bytes":            &cfg.Host.LogBytes,
+		"chore-bytes-per-sec":  &cfg.Host.ChoreBytesPerSec,
 		"save-period":          &cfg.Host.SavePeriod,
 		"compare-node-rate":    &cfg.Host.CompareNodeRate,
 		"compare-range-rate":   &cfg.Host.CompareRangeRate,

@@ -53,6 +53,9 @@ const (
 	// The floors of bytes are byteFloorTimes those of time. Callers that fill the processors leave most of the network
 	// and the disk, and a chore that only copies files takes little else.
 	byteFloorTimes = 4
+	// The kinds that restore a range's copies may move urgentByteTimes as many bytes, since a node must be whole within a
+	// minute. Their link and their disk are guarded by a snapshot's window, and by package diskturns.
+	urgentByteTimes = 4
 	// A node has callers for callersLinger after it has served callersPerSec commands a second.
 	callersPerSec, callersLinger = 100, time.Second
 	// samplePeriod is how often the share is adjusted. A sample that is older than staleSample says nothing of now.
@@ -214,6 +217,9 @@ func (b *Budget) charge(k Kind, cost Cost, began, now time.Duration) {
 // price returns how long a piece puts off the next of its kind. It needs the lock.
 func (b *Budget) price(k Kind, cost Cost, now time.Duration) time.Duration {
 	seconds := float64(cost.Bytes) / float64(b.cfg.BytesPerSec) / b.share(k, now, byteFloorTimes)
+	if k == CatchUp || k == Repair {
+		seconds /= urgentByteTimes
+	}
 	// With the whole node the processors are their own limit, and a Time that is only an estimate must not lower it.
 	if share := b.share(k, now, 1); share < 1 {
 		seconds = max(seconds, min(cost.Time, longestPiece).Seconds()/float64(b.cfg.Cores)/share)

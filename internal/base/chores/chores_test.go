@@ -99,6 +99,19 @@ func TestAVoterIsHeldBackOnlyForAWhile(t *testing.T) {
 	}
 }
 
+func TestTheKindsThatRestoreCopiesMayMoveMoreBytesBesideCallers(t *testing.T) {
+	for kind, want := range map[Kind]float64{CatchUp: 32, Repair: 32, Move: 4} {
+		n, turns := newNode(t, 0.9), 0
+		n.World.Run(time.Second)
+		for range 100 {
+			n.Budget.Await(kind, Cost{Bytes: 1 << 16}, func() { turns++ })
+		}
+		if n.World.Run(time.Second - 10*time.Millisecond); !isNear(float64(turns), want) {
+			t.Errorf("%d pieces of kind %d began in a second, want %v", turns, kind, want)
+		}
+	}
+}
+
 func TestBytesAreLimitedAndNoneAreSavedUp(t *testing.T) {
 	n, turns := newNode(t, 0), 0
 	n.World.Run(time.Minute)
