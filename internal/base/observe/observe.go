@@ -88,6 +88,7 @@ const (
 	SnapshotSubsumed    Event = "snapshot-subsumed"    // it skipped a merge, and is about to erase the right replica
 	SnapshotIngested    Event = "snapshot-ingested"    // in the store; the log is as before
 	SnapshotInstalled   Event = "snapshot-installed"   // the replica runs again
+	ShortcutTaken       Event = "shortcut-taken"       // it took the place of entries that the log has
 	ErasedForSnapshot   Event = "erased-for-snapshot"  // a replica erased its state, to make room
 	MissedEntriesTaken  Event = "missed-entries-taken" // from a member, while there was no leader
 )

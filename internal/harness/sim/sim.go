@@ -88,7 +88,8 @@ func newRun(seed uint64, trace io.Writer) *run {
 	r := &run{plan: drawPlan(w)}
 	r.plan.RecentLogBytes = [...]int{1, 2 << 10, 32 << 10}[seed%3]
 	r.plan.Host.ContendOneIn = [...]uint64{0, 100, 0, 8}[seed%4]
-	r.plan.Host.NoFastPath = seed%10 == 6 // raft alone must keep every promise too
+	r.plan.Host.NoFastPath = seed%10 == 6             // raft alone must keep every promise too
+	r.plan.Host.LongReplay *= time.Duration(seed % 2) // with none, any backlog asks for a shortcut
 	r.plan.takeAim(seed)
 	r.plan.cutRuns(seed)
 	r.plan.sizePools(seed)

@@ -1,6 +1,9 @@
 package host
 
 import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 )
@@ -11,7 +14,7 @@ type appendPressure struct {
 	onAll bool
 	// applyBehind bears only on a follower that has entries to apply.
 	applyBehind bool
-	// backlogPinsLog bears only on a follower that has a backlog, and only while its range has a majority without it.
+	// backlogPinsLog bears only on a follower that its range can do without: see group.maySitOut.
 	backlogPinsLog bool
 }
 
@@ -22,8 +25,41 @@ func (h *Host) appendPressure() appendPressure {
 }
 
 func (p appendPressure) drops(g *group) bool {
-	swellsLog := p.backlogPinsLog && g.hasBacklog.Load() && g.host.othersSuffice(g.desc.Load())
-	return p.onAll || swellsLog || p.applyBehind && g.applier.busy()
+	return p.onAll || p.backlogPinsLog && g.maySitOut() || p.applyBehind && g.applier.busy()
+}
+
+// respite is a leader's word, in its term, that the range can do without this follower until a local time.
+type respite struct {
+	term  uint64
+	until time.Duration
+}
+
+// maySitOut reports whether a follower may drop entries, on a node whose log is pinned by a backlog. The log is freed
+// from its tail, so the entries of every range swell it, and not only those of the ranges that are behind.
+//
+// Only the leader knows whether the other members take its entries, so the janitor asks it for a respite. A leader of
+// format 11 cannot be asked. Its follower goes by liveness alone, and so risks only a range that has a backlog.
+func (g *group) maySitOut() bool {
+	isSpared := g.hasBacklog.Load()
+	if g.Format() >= formats.V12 && g.id != keyspace.DirectoryRange {
+		g.wantsRespite.Store(true)
+		isSpared = g.hasRespite()
+	}
+	return isSpared && g.host.othersSuffice(g.desc.Load())
+}
+
+func (g *group) hasRespite() bool {
+	r := g.respite.Load()
+	return r != nil && r.term == g.term.Load() && g.host.cfg.Runtime.Now() < r.until
+}
+
+// askForRespites asks on behalf of the followers that have been sent entries since the last time, or have a respite.
+func (h *Host) askForRespites() {
+	for _, g := range h.ranges.all() {
+		if g.wantsRespite.Swap(false) || g.hasRespite() {
+			g.do((*replica.Replica).AskForRespite)
+		}
+	}
 }
 
 // shouldPutOff reports whether an append of entries that are already committed should be dropped while compactions are

@@ -50,10 +50,12 @@ type group struct {
 	wasDismissed   atomic.Bool // it has been in that phase
 	abstains       atomic.Bool // it confirms no leader's reads; see makeRoomFor
 	hasBacklog     atomic.Bool // see Replica.HasBacklog; as of the last step
+	wantsRespite   atomic.Bool // see maySitOut
 	preparingSplit atomic.Bool // see prepareSplit
 	share          admission.Share
 	traffic        traffic
 	historyRefusal atomic.Pointer[historyRefusal] // the latest, or nil
+	respite        atomic.Pointer[respite]        // likewise
 
 	mu             sync.Mutex
 	inbox          inbox
@@ -69,6 +71,8 @@ type group struct {
 	alarmAt   time.Duration
 	verifier  verifier
 	departure departure
+	// shortcutsTo has the members to which a shortcut is being sent.
+	shortcutsTo []keyspace.ReplicaID
 
 	applier applier
 	parking parking

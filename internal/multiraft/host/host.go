@@ -104,6 +104,7 @@ type Tuning struct {
 	TrimEntries        uint64        // a range is due for trimming after this many
 	LogBytes           int64         // beyond this, the log is trimmed whoever needs it; but see diskspace.LogLoan
 	FollowerPatience   time.Duration // how long entries are kept for an absent follower
+	LongReplay         time.Duration // a follower whose backlog will take longer asks for a shortcut
 	BusyRate           int           // commands a second from which the node works in rounds
 	ApplyBytes         int64         // of one range's entries, dispatched to an apply worker and not yet applied
 	SaveBytes          int           // a range's changed rows are saved at this size
@@ -144,7 +145,7 @@ type Tuning struct {
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
 		Cores: cores, MemoryBytes: memoryBytes, IDWindow: ticks.DefaultWindow,
-		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
+		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute, LongReplay: 10 * time.Second,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 1 << 20, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		CompareRangeRate: 25, CompareNodeRate: 2000, PipelineCommands: lookaheadWrites,

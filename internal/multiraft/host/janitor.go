@@ -31,6 +31,7 @@ type janitor struct {
 	watchedAt   time.Duration
 	commands    uint64
 	lull        sched.Lull
+	shortcuts   shortcuts
 	activity    activity // at the last pass
 	syncs       uint64   // likewise
 }
@@ -46,6 +47,7 @@ type activity struct {
 func (j *janitor) start(h *Host) {
 	rt := h.cfg.Runtime
 	j.host, j.flushedAt, j.flushedHead, j.watchedAt = h, rt.Now(), h.cfg.Store.Log.Head(), rt.Now()
+	j.shortcuts.host = h
 	pass := sched.NewSerial(rt.Pool("janitor", 1), j.pass)
 	pass.Wake()
 	sched.Every(rt, stall.Period, h.health.look)
@@ -88,6 +90,7 @@ func (j *janitor) pass() {
 		j.host.Learn(d)
 	}
 	j.host.excuses.removeMembers()
+	j.shortcuts.review()
 	if resting {
 		return
 	}
@@ -101,7 +104,9 @@ func (j *janitor) keepLogWithin(budget int64) {
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	overBudget, hasManySlots := log.Bytes() > budget, j.keepSlotsWithinShare()
 	j.logOverBudget.Store(log.Bytes() > h.disk.Loan.LogLimit(h.cfg.LogBytes)+h.cfg.LogBytes)
-	j.backlogPinsLog.Store(j.isPinnedByBacklog(head))
+	if j.backlogPinsLog.Store(j.isPinnedByBacklog(head)); j.backlogPinsLog.Load() {
+		h.askForRespites()
+	}
 
 	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
 	stride := max(2, log.Segments(budget/16))

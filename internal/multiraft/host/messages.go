@@ -156,6 +156,10 @@ func (g *group) take(m *replica.Message) {
 		g.verifier.collect(m.End.Index, m.Node, m.Number)
 	case m.Kind == replica.Checksumming:
 		g.verifier.hearChecksumming(m.End.Index)
+	case m.Kind == replica.ShortcutWanted:
+		g.sendShortcut(m.From)
+	case m.Kind == replica.Respite:
+		g.respite.Store(&respite{term: m.Number, until: g.host.cfg.Runtime.Now() + replica.RespiteLasts})
 	case m.Kind == replica.Diverged:
 		g.quarantine()
 	default:

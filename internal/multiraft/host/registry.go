@@ -293,6 +293,13 @@ func (r *registry) reserve(in *incomingSnapshot, fits func() bool) reservation {
 	return reserved
 }
 
+// isReceiving reports whether a snapshot of a range has a reservation.
+func (r *registry) isReceiving(id keyspace.RangeID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.incoming[id] != nil
+}
+
 // overlaps reports whether another range has any of a snapshot's keys. Usually
 // that is its parent, which has yet to apply the split and may still write them.
 // A range that a merge has ended does not count, if the snapshot replaces a state: see applier.subsume.

@@ -17,19 +17,32 @@ import (
 
 // SendSnapshot implements replica.Host.
 func (g *group) SendSnapshot(to keyspace.Member, needlessFrom uint64) {
-	sender, loan, captured := g.replica, &g.host.disk.Loan, false
+	sender := g.replica
+	size := snapshot.Size{OthersHave: sender.OthersHave(to.Replica), NeedlessFrom: needlessFrom}
+	g.sendSnapshot(to, size, func(outcome snapshot.Outcome) {
+		if outcome == snapshot.NoRoomForHistory {
+			g.noteHistoryRefused(to.Node)
+		}
+		g.do(func(r *replica.Replica) {
+			if r == sender {
+				r.SnapshotEnded(to.Replica, outcome == snapshot.Installed, outcome == snapshot.Lost)
+			}
+		})
+	})
+}
+
+// sendSnapshot queues a transfer, and fills in the bytes of its size.
+func (g *group) sendSnapshot(to keyspace.Member, size snapshot.Size, done func(snapshot.Outcome)) {
+	loan, captured := &g.host.disk.Loan, false
+	size.Bytes, size.HistoryBytes = g.applier.packedSize(), g.applier.historySize()
 	g.host.snapshots.Send(snapshot.Transfer{
-		Range: g.desc.Load(), To: to,
+		Range: g.desc.Load(), To: to, Size: size,
 		Capture: func(use func(*statedb.View)) {
 			captured = true
 			loan.SnapshotBegan()
 			g.applier.view(use)
 		},
 		IsNeedless: func() bool { return g.desc.Load().Removed(to.Replica) },
-		Size: snapshot.Size{
-			Bytes: g.applier.packedSize(), HistoryBytes: g.applier.historySize(),
-			OthersHave: sender.OthersHave(to.Replica), NeedlessFrom: needlessFrom,
-		},
 		Done: func(outcome snapshot.Outcome) {
 			if captured {
 				loan.SnapshotEnded()
@@ -37,14 +50,7 @@ func (g *group) SendSnapshot(to keyspace.Member, needlessFrom uint64) {
 			if outcome == snapshot.Installed {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
 			}
-			if outcome == snapshot.NoRoomForHistory {
-				g.noteHistoryRefused(to.Node)
-			}
-			g.do(func(r *replica.Replica) {
-				if r == sender {
-					r.SnapshotEnded(to.Replica, outcome == snapshot.Installed, outcome == snapshot.Lost)
-				}
-			})
+			done(outcome)
 		},
 	})
 }
@@ -154,6 +160,11 @@ func (in *incomingSnapshot) Cancel() {
 // Room implements snapshot.Reservation.
 func (in *incomingSnapshot) Room() *room.Claim { return in.room }
 
+// HasApplied implements snapshot.Reservation.
+func (in *incomingSnapshot) HasApplied(index uint64) bool {
+	return in.group != nil && in.group.canReplayFrom(index)
+}
+
 // Install implements snapshot.Reservation.
 //
 // The order is always state, flush, log. After a crash between any two, the
@@ -206,10 +217,13 @@ func (g *group) replaceState(st *statedb.Staging, finish func(snapshot.Outcome))
 	}
 	var applied, dispatched, committed uint64 // a stranded group's log takes it nowhere
 	if g.phase == running {
+		g.replica.NoteCommitted(st.Meta.Applied)
 		applied, dispatched, committed = g.replica.Backlog()
 	}
 	if st.Meta.Applied.Index <= committed {
-		finish(snapshot.Installed) // the log takes us as far
+		if done := func() { finish(snapshot.Installed) }; !g.takeShortcut(st, done) {
+			done() // the log takes us as far
+		}
 		return
 	}
 	if max(applied, a.applied.Load()) < dispatched {

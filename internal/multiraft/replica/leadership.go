@@ -80,6 +80,7 @@ type follower struct {
 	lost           bool          // it can never work again; see Follower.Lost
 	vacant         bool          // it has erased its state, and keeps the room for its snapshot
 	snapshotFrom   uint64        // its last snapshot was of this entry or a later one, so it needs none before
+	sitsOutUntil   time.Duration // see grantRespite; zero once it has been seen to have caught up since
 
 	pace    pace
 	catchUp catchUp

@@ -33,6 +33,12 @@ const (
 	KeysWanted                       // Descriptor, of a dismissed state that keeps out a snapshot; it goes to a node, and to no replica
 	KeysHeld                         // Descriptor, of a running replica that has some of those keys
 	Checksumming                     // End, whose checksum the sender is still at work on; from format 11
+
+	// These are from format 12.
+
+	ShortcutWanted // the sender has a long backlog, and would take a snapshot in its place
+	RespiteWanted  // the sender's log is too large, and it would rather take no entries
+	Respite        // Number, the leader's term; see grantRespite
 )
 
 // Message goes from one replica of a range to another.
@@ -154,7 +160,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		m.End.Index = r.Uint()
 	case Removed, KeysWanted, KeysHeld:
 		m.Descriptor = keyspace.ReadDescriptor(&r)
-	case Missing, Diverged, Stranded:
+	case Missing, Diverged, Stranded, ShortcutWanted, RespiteWanted, Respite:
 	default:
 		r.Fail()
 	}

@@ -240,6 +240,8 @@ func (r *Replica) Step(m *Message) {
 		r.offerMissed(m)
 	case Missed:
 		r.takeMissed(m)
+	case RespiteWanted:
+		r.leadership.grantRespite(m)
 	}
 }
 

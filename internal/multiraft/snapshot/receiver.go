@@ -169,16 +169,16 @@ func (r *receiver) goOn(in *incoming) {
 	in.awaitsTurn = true
 	self, _ := in.offered.Member(in.replica)
 	chore := r.cfg.kindOf(in.offered, self, in.lasted)
-	stage := func() (bytes int) {
+	stage := func() (bytes int, more bool) {
 		next := in.arrived[in.wanted]
 		delete(in.arrived, in.wanted)
 		r.handleArrival(in, next)
-		return len(next.body)
+		return len(next.body), in.reservation != nil && in.hasArrived(in.wanted)
 	}
 	r.cfg.Chores.Await(chore, chores.Cost{}, func() {
 		r.worker.Do(func() {
 			if in.awaitsTurn = false; in.reservation != nil {
-				r.cfg.Chores.Time(chore, stage)
+				r.cfg.inOneTurn(chore, stage)
 				r.goOn(in)
 			}
 		})
@@ -225,7 +225,7 @@ func (r *receiver) handleChunk(in *incoming, body *wire.Reader) {
 	if statedb.Failed(err) {
 		r.cfg.Fatal(err)
 	}
-	if err != nil {
+	if err != nil || !last && in.reservation.HasApplied(in.staging.Meta.Applied.Index) {
 		r.finish(in, Failed)
 		return
 	}

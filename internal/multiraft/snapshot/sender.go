@@ -39,6 +39,23 @@ type line struct {
 	active  int
 	heardAt time.Duration // when the node last got on with any of them
 	window  window
+
+	largeForVoters int // of the active ones
+}
+
+func (t *Transfer) isLargeForVoter() bool {
+	return !t.To.Learner && t.Bytes+t.HistoryBytes >= LargeBytes
+}
+
+func (l *line) hasPlaceFor(t Transfer) bool {
+	return l.largeForVoters < maxLargeForVoters || !t.isLargeForVoter()
+}
+
+// count adds a transfer to the active ones, or takes it from them.
+func (l *line) count(t Transfer, times int) {
+	if l.active += times; t.isLargeForVoter() {
+		l.largeForVoters += times
+	}
 }
 
 type outgoing struct {
@@ -88,10 +105,14 @@ func (s *sender) Send(t Transfer) {
 // alone has maxTransfers, and whatever some hold on to, there are places for the next.
 func (s *sender) startQueued() {
 	for _, l := range s.lines {
-		for ; len(l.queue) > 0 && l.active < max(1, 2*maxTransfers-len(s.active)); l.queue = l.queue[1:] {
-			o := &outgoing{Transfer: l.queue[0], id: s.cfg.Runtime.Random(), line: l}
-			s.active[o.id] = o
-			l.active++
+		for l.active < max(1, 2*maxTransfers-len(s.active)) {
+			next := slices.IndexFunc(l.queue, l.hasPlaceFor)
+			if next < 0 {
+				break
+			}
+			o := &outgoing{Transfer: l.queue[next], id: s.cfg.Runtime.Random(), line: l}
+			s.active[o.id], l.queue = o, slices.Delete(l.queue, next, next+1)
+			l.count(o.Transfer, 1)
 			sized := wire.Int(wire.Int(header(offer, o.id, uint64(o.To.Replica)), o.Bytes), o.HistoryBytes)
 			o.offer = o.Range.Append(wire.Uint(wire.Uint(sized, o.OthersHave), o.NeedlessFrom))
 			o.beganAt = s.cfg.Runtime.Now()
@@ -217,11 +238,15 @@ func (s *sender) captured(o *outgoing, view *statedb.View, roomBytes int64) {
 	s.goOn(o)
 }
 
-// goOn has the next chunk sent in its turn, if the window has room. Every transfer may have one chunk in flight.
-func (s *sender) goOn(o *outgoing) {
+// maySend reports whether there is another chunk, and room for it in the window. Every transfer may have one in flight.
+func (o *outgoing) maySend() bool {
 	w := &o.line.window
-	hasRoom := len(o.unanswered) == 0 || len(o.unanswered) < maxChunksAhead && w.inFlight < w.bytes
-	if o.finished || o.awaitsTurn || !hasRoom {
+	return !o.finished && (len(o.unanswered) == 0 || len(o.unanswered) < maxChunksAhead && w.inFlight < w.bytes)
+}
+
+// goOn has the next chunks sent in their turn.
+func (s *sender) goOn(o *outgoing) {
+	if o.awaitsTurn || !o.maySend() {
 		return
 	}
 	o.awaitsTurn = true
@@ -229,9 +254,9 @@ func (s *sender) goOn(o *outgoing) {
 	s.cfg.Chores.Await(chore, chores.Cost{}, s.whileActive(o, func() {
 		o.awaitsTurn = false
 		var err error
-		s.cfg.Chores.Time(chore, func() (bytes int) {
+		s.cfg.inOneTurn(chore, func() (bytes int, more bool) {
 			bytes, err = s.sendChunk(o)
-			return bytes
+			return bytes, err == nil && o.maySend()
 		})
 		if err != nil {
 			s.finish(o, Failed)
@@ -291,7 +316,7 @@ func (s *sender) finish(o *outgoing, outcome Outcome) {
 	}
 	if s.active[o.id] == o {
 		delete(s.active, o.id)
-		o.line.active--
+		o.line.count(o.Transfer, -1)
 		for _, c := range o.unanswered {
 			o.line.window.inFlight -= len(c.message)
 		}

@@ -44,7 +44,14 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
+// LargeBytes is the size from which one snapshot can keep a link busy by itself.
+const LargeBytes = 64 << 20
+
 const (
+	// maxLargeForVoters bounds the large snapshots that a node sends to the voters of another. A state is captured only
+	// when its turn comes, so each is fresh as it arrives. If all went at once, all would arrive last and be stale.
+	// The rebalancer bounds those of learners.
+	maxLargeForVoters = 2
 	// maxTransfers bounds what a node sends to another, and what it receives. A sender queues more; a receiver refuses them.
 	maxTransfers = 32
 	resendPeriod = 500 * time.Millisecond
@@ -72,6 +79,25 @@ func (cfg *Config) kindOf(d *keyspace.Descriptor, to keyspace.Member, lasted tim
 		return chores.Repair
 	}
 	return k
+}
+
+// inOneTurn handles the chunks of a turn that has come, and charges for them. next handles one, and returns its bytes
+// and whether another is ready.
+//
+// A turn begins by making way for all other work, which on a busy node takes milliseconds. A chunk of pairs takes about
+// as long, but a chunk of a file takes a tenth of that. So a turn has as many as fill a chore's piece.
+func (cfg *Config) inOneTurn(k chores.Kind, next func() (bytes int, more bool)) {
+	const pieceTime, maxChunks = time.Millisecond, 16
+	cfg.Chores.Time(k, func() (allBytes int) {
+		end := cfg.Runtime.Now() + pieceTime
+		for range maxChunks {
+			bytes, more := next()
+			if allBytes += bytes; !more || cfg.Runtime.Now() >= end {
+				break
+			}
+		}
+		return allBytes
+	})
 }
 
 // Outcome is how a transfer ended. The numbers are part of the wire format.
@@ -105,10 +131,12 @@ type Receiver interface {
 	Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID, size Size) (Reservation, Outcome)
 }
 
-// Reservation keeps a range's keys free for it. Exactly one of its methods is called.
+// Reservation keeps a range's keys free for it. Exactly one of Install and Cancel is called.
 type Reservation interface {
 	// Room is the disk space that has been set aside for it.
 	Room() *room.Claim
+	// HasApplied reports whether the replica has meanwhile come as far as an entry by itself. It must not block.
+	HasApplied(index uint64) bool
 	// Install installs the state, and calls done when it has finished with the staging.
 	Install(st *statedb.Staging, done func(Outcome))
 	Cancel()

@@ -144,6 +144,8 @@ func (f *fixture) note(format string, args ...any) {
 	f.events = append(f.events, fmt.Sprintf(format, args...))
 }
 
+func (*fixture) HasApplied(uint64) bool { return false }
+
 // Reserve implements Receiver, and the fixture is also the Reservation.
 func (f *fixture) Reserve(*keyspace.Descriptor, keyspace.ReplicaID, Size) (Reservation, Outcome) {
 	if f.refusal != nil {
