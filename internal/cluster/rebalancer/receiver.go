@@ -156,7 +156,7 @@ func (r *receiver) consider(from keyspace.NodeID, o message) message {
 	if o.role == take && (!r.open() || !r.fitsBudget(o.diskBytes(), o.yes)) {
 		return answer
 	}
-	isBehind := h.ApplyBacklogBytes > behindBytes && !r.isStopping(from)
+	isBehind := (h.ApplyBacklogBytes > behindBytes || h.CatchingUp) && !r.isStopping(from)
 	if o.role == lead && (!r.open() || h.Hampered() || isBehind) {
 		return answer
 	}

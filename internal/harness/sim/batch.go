@@ -34,7 +34,7 @@ var RareEvents = []observe.Event{
 	observe.Scouted, observe.SaveSealed,
 	observe.MergeCommitted, observe.RangeThawed, observe.HoldsPostponed, observe.SnapshotSubsumed,
 	observe.ErasedForSnapshot, observe.MissedEntriesTaken,
-	observe.SnapshotResumed, observe.SnapshotByFiles, observe.ClockSkipped,
+	observe.SnapshotResumed, observe.SnapshotByFiles, observe.ClockSkipped, observe.ShortcutTaken,
 }
 
 // Batch sums up many seeds.

@@ -300,6 +300,18 @@ func (r *registry) isReceiving(id keyspace.RangeID) bool {
 	return r.incoming[id] != nil
 }
 
+// isReceivingForVoter reports whether any voter's snapshot has a reservation.
+func (r *registry) isReceivingForVoter() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, in := range r.incoming {
+		if !in.self.Learner {
+			return true
+		}
+	}
+	return false
+}
+
 // overlaps reports whether another range has any of a snapshot's keys. Usually
 // that is its parent, which has yet to apply the split and may still write them.
 // A range that a merge has ended does not count, if the snapshot replaces a state: see applier.subsume.

@@ -104,6 +104,8 @@ type Stats struct {
 	Overdue bool
 	// DiskShort says that the disk has no room for what is only good to have.
 	DiskShort bool
+	// CatchingUp says that a voter here is being sent a snapshot.
+	CatchingUp bool
 
 	// Calls are under way. New ones are refused if too many are while tasks wait for longer than they should.
 	Calls      int64
@@ -135,6 +137,7 @@ func (h *Host) Stats() Stats {
 		State: own, Overdue: own.Stalled || h.stalls.SyncOverdue(),
 		ApplyBehind:      behind || full || h.janitor.backlogPinsLog.Load(),
 		LogBehind:        h.janitor.logOverBudget.Load() || h.logBacklogged(),
+		CatchingUp:       h.ranges.isReceivingForVoter(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(), Shedding: h.admission.Shedding(),
 		Replicas: h.ranges.size(), Leaders: int(h.leaderships.count.Load()),

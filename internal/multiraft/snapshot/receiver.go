@@ -169,11 +169,12 @@ func (r *receiver) goOn(in *incoming) {
 	in.awaitsTurn = true
 	self, _ := in.offered.Member(in.replica)
 	chore := r.cfg.kindOf(in.offered, self, in.lasted)
-	stage := func() (bytes int, more bool) {
+	stage := func() handled {
 		next := in.arrived[in.wanted]
 		delete(in.arrived, in.wanted)
 		r.handleArrival(in, next)
-		return len(next.body), in.reservation != nil && in.hasArrived(in.wanted)
+		isOfFile := in.staging != nil && in.staging.IsCopying()
+		return handled{len(next.body), isOfFile, in.reservation != nil && in.hasArrived(in.wanted)}
 	}
 	r.cfg.Chores.Await(chore, chores.Cost{}, func() {
 		r.worker.Do(func() {

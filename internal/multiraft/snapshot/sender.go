@@ -254,9 +254,11 @@ func (s *sender) goOn(o *outgoing) {
 	s.cfg.Chores.Await(chore, chores.Cost{}, s.whileActive(o, func() {
 		o.awaitsTurn = false
 		var err error
-		s.cfg.inOneTurn(chore, func() (bytes int, more bool) {
-			bytes, err = s.sendChunk(o)
-			return bytes, err == nil && o.maySend()
+		s.cfg.inOneTurn(chore, func() (c handled) {
+			c.isOfFile = o.view.IsCopying()
+			c.bytes, err = s.sendChunk(o)
+			c.isFollowed = err == nil && o.maySend()
+			return c
 		})
 		if err != nil {
 			s.finish(o, Failed)

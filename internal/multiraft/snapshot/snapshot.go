@@ -81,23 +81,35 @@ func (cfg *Config) kindOf(d *keyspace.Descriptor, to keyspace.Member, lasted tim
 	return k
 }
 
-// inOneTurn handles the chunks of a turn that has come, and charges for them. next handles one, and returns its bytes
-// and whether another is ready.
+// handled describes a chunk that has been sent or staged.
+type handled struct {
+	bytes      int
+	isOfFile   bool
+	isFollowed bool // by another that is ready
+}
+
+// inOneTurn handles the chunks of a turn that has come, and charges for them.
 //
 // A turn begins by making way for all other work, which on a busy node takes milliseconds. A chunk of pairs takes about
 // as long, but a chunk of a file takes a tenth of that. So a turn has as many as fill a chore's piece.
-func (cfg *Config) inOneTurn(k chores.Kind, next func() (bytes int, more bool)) {
-	const pieceTime, maxChunks = time.Millisecond, 16
-	cfg.Chores.Time(k, func() (allBytes int) {
-		end := cfg.Runtime.Now() + pieceTime
-		for range maxChunks {
-			bytes, more := next()
-			if allBytes += bytes; !more || cfg.Runtime.Now() >= end {
-				break
-			}
+// A file's chunk is not charged by the clock, since nearly all of its time is a wait for the disk.
+func (cfg *Config) inOneTurn(k chores.Kind, handle func() handled) {
+	const pieceTime, maxChunks, fileByteTime = time.Millisecond, 16, time.Nanosecond
+	var cost chores.Cost
+	cfg.Runtime.Yield()
+	for range maxChunks {
+		began := cfg.Runtime.Now()
+		c := handle()
+		if cost.Bytes += c.bytes; c.isOfFile {
+			cost.Time += time.Duration(c.bytes) * fileByteTime
+		} else {
+			cost.Time += cfg.Runtime.Now() - began
 		}
-		return allBytes
-	})
+		if !c.isFollowed || cost.Time >= pieceTime {
+			break
+		}
+	}
+	cfg.Chores.Charge(k, cost)
 }
 
 // Outcome is how a transfer ended. The numbers are part of the wire format.

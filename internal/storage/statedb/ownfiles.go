@@ -1,6 +1,8 @@
 package statedb
 
 import (
+	"slices"
+
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -53,6 +55,11 @@ func (v *View) CopyFiles(roomBytes int64) (copies bool) {
 		}
 	}
 	return copies
+}
+
+// IsCopying reports whether the view's next chunk is part of a file.
+func (v *View) IsCopying() bool {
+	return slices.ContainsFunc(v.files[:], func(f ownFiles) bool { return f.areCopied && len(f.layers) > 0 })
 }
 
 func (f *ownFiles) appendChunk(b []byte, t Tree, maxBytes int) ([]byte, error) {

@@ -60,6 +60,9 @@ func (st *Staging) Add(chunk []byte, last bool) error {
 	return nil
 }
 
+// IsCopying reports whether all the chunks so far have been parts of files, which come before the pairs.
+func (st *Staging) IsCopying() bool { return st.outputs == [trees]*output{} }
+
 // addToFile takes a layer, and the next bytes of its file. A tree's files come from the newest to the oldest.
 func (st *Staging) addToFile(t Tree, in *wire.Reader) (err error) {
 	summary, l := readLayer(in)
