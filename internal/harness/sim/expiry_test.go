@@ -1,16 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/harness/knownissue"
-	"github.com/larchkv/larch/internal/multiraft/host"
 )
 
 // Each hold has another power of two as its quantity, so a count shows which are live. The key always has one that has just run out.
@@ -50,37 +46,6 @@ func TestReadsOfABusyKeyOnSlowDisksAreAnsweredAndShowNoHoldLate(t *testing.T) {
 		w.Run(30 * time.Second)
 		if w.Close(); w.Failure() != nil {
 			t.Error(w.Failure())
-		}
-	}
-}
-
-func TestACartWaitsToExpireWhileItsLeaderHasNoMemoryForWrites(t *testing.T) {
-	t.Parallel()
-	tuning := host.DefaultTuning(1, 64<<20)
-	tuning.JournalBytes, tuning.SaveBytes = 4<<20, 1
-	w := newOneCart(t, tuning, 10*time.Second)
-	w.stallLeader("compact", 15*time.Second)
-	isRefused := false
-	for ; !isRefused; w.Run(100 * time.Millisecond) {
-		set := command.Command{Op: command.Set, Value: strings.Repeat("v", 512<<10)}
-		w.serial++
-		w.askLeader(fmt.Sprint("0/", w.serial), set, 0, func(c *command.Call) { isRefused = c.Cause == command.Storage })
-		if w.serial > 50 {
-			t.Fatal("the store does not stall")
-		}
-	}
-	var tend *command.Call
-	w.askLeader("0/cart", command.Command{Op: command.CartTend}, 0, func(c *command.Call) { tend = c })
-	w.Require("an answer", time.Second, func() bool { return tend != nil })
-	var taken error
-	if tend.Status == command.Done {
-		taken = errors.New("a store that has no memory for writes takes the command that begins an expiry")
-	}
-	knownissue.Expect(t, "expiring-long-carts-overruns-memory", taken)
-	w.Run(17 * time.Second)
-	for _, m := range w.Machines {
-		if open := m.Member().Carts.Stats().OpenCarts; open != 0 {
-			t.Errorf("after the compactions, %v has %d open carts", m, open)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (h *Host) backlogged() (behind, full bool) {
 // writeStalled reports whether the store has no memory for more writes. The entries that wait to be applied have their
 // own share, but a value is stored twice: in its row, and in the history. The second copy is counted here beforehand.
 func (h *Host) writeStalled() bool {
-	return h.cfg.Store.State.WriteStalledWith(h.memory.applyBacklog.Load() + h.memory.unstepped.Load())
+	return h.cfg.Store.State.WriteStalled(h.memory.applyBacklog.Load() + h.memory.unstepped.Load())
 }
 
 // logBacklogged reports whether what waits to be synced has its share.

@@ -114,6 +114,7 @@ type Stats struct {
 	LogBytes, StateBytes     int64
 	DiskFreeBytes, DiskBytes int64
 	ApplyBacklogBytes        int64
+	JournalBytes             int64  // of the runs that wait in memory for a compaction
 	SnapshotsIn              int    // being received now
 	Reads, Writes            uint64 // commands served since the process started
 
@@ -144,6 +145,7 @@ func (h *Host) Stats() Stats {
 		Reads: h.counts.reads.Load(), Writes: h.counts.writes.Load(),
 		Applied: h.env.Requests.Load(), Lookups: h.cfg.Store.State.Lookups(), DiskReads: diskReads,
 		PageReads: h.cfg.Store.State.PageReads(), BufferPoolBytes: h.cfg.Store.State.BufferPoolBytes(),
+		JournalBytes: h.cfg.Store.State.JournalBytes(),
 	}
 }
 

@@ -34,7 +34,16 @@ func (h *Host) awaitsNews(g *group) bool {
 
 // takesDespiteCompactions reports whether a call can go ahead while compactions are behind.
 func (h *Host) takesDespiteCompactions(c *command.Call) bool {
-	return c.Commands[0].Op != command.StockLoad && (!h.writeStalled() || !c.Grows() || c.System())
+	switch {
+	case c.Commands[0].Op == command.StockLoad:
+		return false
+	case c.System() || !c.Writes():
+		return true
+	case c.Grows():
+		return !h.writeStalled()
+	}
+	// On a full disk, compactions wait for these writes to free some space, so these must not wait for compactions.
+	return !h.cfg.Store.State.JournalFull() || h.disk.IsFull()
 }
 
 func (g *group) redirect(c *command.Call) {

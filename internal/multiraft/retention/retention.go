@@ -27,9 +27,9 @@ const (
 
 	// NoRoom is the least room that can be stated, since zero stands for no limit in a health.State.
 	NoRoom = time.Nanosecond
-	// stalled is stated by a node whose compactions are far behind, as those of one that catches up can be. A shorter
-	// window would not relieve it, since it would still record each change. So the range keeps all or nothing.
-	stalled = 2 * NoRoom
+	// stalledInFormat11 is what a node of that release states while its compactions are far behind. It limits nothing:
+	// such a shortage lasts for moments, in which writes wait, whereas a history that has been cut is gone for good.
+	stalledInFormat11 = 2 * NoRoom
 	// Unlimited is room for any window.
 	Unlimited = time.Duration(math.MaxInt64)
 )
@@ -70,12 +70,6 @@ func (b *Budget) Review(now time.Duration, reviewRanges func(now time.Duration) 
 			room = max(space.Fits(budget, now), NoRoom)
 		}
 	}
-	switch isStalled := b.cfg.Store.State.HistoryStalled(); {
-	case isStalled && room != 0: // the disk needs its trim all the same
-		room = NoRoom
-	case isStalled:
-		room = stalled
-	}
 	b.bytes.Store(space.Bytes)
 	b.room.Store(int64(room))
 	if b.WindowWithin(room) < b.cfg.Window() {
@@ -107,7 +101,15 @@ func (b *Budget) roomOn(node keyspace.NodeID) (room time.Duration, live bool) {
 	if !n.Live {
 		return Unlimited, false
 	}
-	return cmp.Or(n.HistoryRoom, Unlimited), true
+	return statedRoom(n.HistoryRoom), true
+}
+
+// statedRoom returns the limit that a neighbour's health.State.HistoryRoom sets.
+func statedRoom(stated time.Duration) time.Duration {
+	if stated == 0 || stated == stalledInFormat11 {
+		return Unlimited
+	}
+	return stated
 }
 
 // RoomIn returns for how long a history a range's members have room. full, unless it is zero, is a member that has
@@ -132,9 +134,7 @@ func roomAmong(d *keyspace.Descriptor, roomOn func(keyspace.NodeID) (room time.D
 	least, assured := Unlimited, time.Duration(0)
 	for _, m := range d.Members {
 		room, _ := roomOn(m.Node)
-		if overruled := room == stalled && quorumKeeps(time.Second); !overruled {
-			least = min(least, room)
-		}
+		least = min(least, room)
 	}
 	for i := 0; i < len(d.Members) && least < minorityWindow; i++ {
 		room, _ := roomOn(d.Members[i].Node)

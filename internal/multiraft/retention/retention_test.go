@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"cmp"
 	"testing"
 	"time"
 
@@ -34,19 +33,19 @@ func TestTheHistoriesOfThreeNodesOnOneDiskGiveWayToTheirIDs(t *testing.T) {
 	}
 }
 
-func TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory(t *testing.T) {
-	const down = 0
+func TestOnlyAShortDiskCutsTheHistory(t *testing.T) {
+	const down, stalled = 0, stalledInFormat11
 	d := &keyspace.Descriptor{Members: []keyspace.Member{{Node: 1}, {Node: 2}, {Node: 3}}}
 	for rooms, want := range map[[3]time.Duration]time.Duration{
 		{Unlimited, Unlimited, stalled}:   Unlimited,
 		{Unlimited, time.Minute, stalled}: time.Minute,
 		{Unlimited, Unlimited, NoRoom}:    minorityWindow,
-		{Unlimited, stalled, stalled}:     0,
-		{Unlimited, down, stalled}:        0,
+		{Unlimited, stalled, stalled}:     Unlimited,
+		{Unlimited, down, stalled}:        Unlimited,
 		{Unlimited, down, NoRoom}:         0,
 	} {
 		got := roomAmong(d, func(node keyspace.NodeID) (time.Duration, bool) {
-			return cmp.Or(rooms[node-1], Unlimited), rooms[node-1] != down
+			return statedRoom(rooms[node-1]), rooms[node-1] != down
 		})
 		if got.Truncate(time.Second) != want.Truncate(time.Second) {
 			t.Errorf("members with room for %v keep %v, and not %v", rooms, got, want)

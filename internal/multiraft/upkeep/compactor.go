@@ -60,12 +60,16 @@ func (c *Compactor) Wake() {
 	}
 }
 
-// step advances a compaction, if there is one, and returns the one to go on with.
+// step advances a compaction, if there is one, by one turn, and returns the one to go on with.
 func (c *Compactor) step(running *statedb.Compaction) *statedb.Compaction {
 	if running == nil {
 		return c.cfg.Store.State.NextCompaction()
 	}
-	switch ended, err := running.Step(); {
+	ended, err := running.Step()
+	for steps := 1; !ended && steps < c.cfg.Store.State.CompactionStepsPerTurn(); steps++ {
+		ended, err = running.Step()
+	}
+	switch {
 	case !ended:
 		return running
 	case err != nil:

@@ -86,7 +86,7 @@ func (s *Store) loadJournal() error {
 			of = tree
 		}
 		if isSeparated && data == nil {
-			s.countJournal(t, loaded.journalBytes)
+			s.journalBytes.Add(loaded.journalBytes)
 			saves = append(saves, loaded)
 			return nil
 		}
@@ -100,7 +100,7 @@ func (s *Store) loadJournal() error {
 				data = bytes.Clone(data)
 			}
 			l.Run, l.journalBytes, data = sortedrun.InMemory(summary, data), summary.Bytes+journalKeyBytes, nil
-			s.countJournal(t, l.journalBytes)
+			s.journalBytes.Add(l.journalBytes)
 			saves = append(saves, l)
 		}
 		return nil

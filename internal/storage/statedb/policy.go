@@ -48,11 +48,10 @@ type planner struct {
 	quota       room.Quota
 	pebbleClaim pebbleClaim
 
-	journalBytes        atomic.Int64 // of all trees
-	historyJournalBytes atomic.Int64 // of the History alone
-	deletedBytes        atomic.Int64 // from the journal, since Pebble was last compacted
-	pebbleBytes         atomic.Int64 // on disk, at the last Reclaim
-	outdated            atomic.Bool  // the list must be made again
+	journalBytes atomic.Int64 // of all trees
+	deletedBytes atomic.Int64 // from the journal, since Pebble was last compacted
+	pebbleBytes  atomic.Int64 // on disk, at the last Reclaim
+	outdated     atomic.Bool  // the list must be made again
 
 	// pilingUp says that runs are coming faster than they are merged, in some tree whose look-ups must test them all.
 	pilingUp atomic.Bool
@@ -130,28 +129,30 @@ func (s *Store) CompactionUrgent() bool { return s.pilingUp.Load() || s.journalI
 
 func (s *Store) journalIsOverBudget() bool { return s.journalBytes.Load() > s.journalBudget()*9/8 }
 
+// CompactionStepsPerTurn returns how many Steps a compaction should take before it lets other work run.
+//
+// Other tasks keep a processor for up to a hundred times as long as one Step. So a compaction that merely took its turn
+// would get a hundredth of a busy node's time, and the journal would fill however quick the disk. The turns therefore
+// grow with the journal's excess, until the compactions have taken enough of the processors from the writes.
+func (s *Store) CompactionStepsPerTurn() int {
+	const stepsPerShare, mostSteps = 64, 64
+	share := s.journalMemory()
+	excessBytes := max(s.journalBytes.Load()-share*9/8, 0)
+	return int(min(1+excessBytes*stepsPerShare/share, mostSteps))
+}
+
 // CompactionBehind reports whether compactions are so far behind that work in bulk should wait.
 func (s *Store) CompactionBehind() bool { return s.journalBytes.Load() > s.journalMemory()*3/2 }
 
-// WriteStalled reports whether compactions are so far behind that no write should be taken.
-// The histories have a little room beyond that, so that they can give way first.
-func (s *Store) WriteStalled() bool { return s.WriteStalledWith(0) }
-
-// WriteStalledWith is WriteStalled as it would be with so many more bytes in the journal.
-func (s *Store) WriteStalledWith(bytes int64) bool {
-	const historyRoomBytes = 2 << 20
-	return s.journalBytes.Load()+bytes-min(s.historyJournalBytes.Load(), historyRoomBytes) > s.journalMemory()*2
+// WriteStalled reports whether compactions are so far behind that no write which begins something should be taken, if the
+// journal had so many more bytes.
+func (s *Store) WriteStalled(moreBytes int64) bool {
+	return s.journalBytes.Load()+moreBytes > s.journalMemory()*2
 }
 
-// HistoryStalled reports whether compactions are so far behind that no history should be kept.
-func (s *Store) HistoryStalled() bool { return s.journalBytes.Load() > s.journalMemory()*15/8 }
-
-// countJournal notes that a tree has so many more bytes in the journal.
-func (s *Store) countJournal(t Tree, bytes int64) {
-	if s.journalBytes.Add(bytes); t == History {
-		s.historyJournalBytes.Add(bytes)
-	}
-}
+// JournalFull reports whether the journal has also used the room beyond that, which is for the writes that end
+// something. Those add to it like any other, so now all must wait.
+func (s *Store) JournalFull() bool { return s.journalBytes.Load() > s.journalMemory()*17/8 }
 
 // noteGrowth is told a tree's size in the journal after a save, lest the next Policy come too late.
 func (s *Store) noteGrowth(journalBytes int64) {

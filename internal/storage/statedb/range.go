@@ -254,7 +254,7 @@ func (r *Range) number(b *batch, t Tree, layers []layer) {
 // if its bytes go to a segment.
 func (r *Range) journal(b *batch, t Tree, l *layer) {
 	l.lastSave, l.journalBytes = l.firstSave, l.Bytes+journalKeyBytes
-	if r.store.countJournal(t, l.journalBytes); r.separate(b, t, l) {
+	if r.store.journalBytes.Add(l.journalBytes); r.separate(b, t, l) {
 		return
 	}
 	l.lastSave = l.firstSave + pieces(l.Bytes) - 1
@@ -275,7 +275,7 @@ func (r *Range) drop(b *batch, t Tree, layers []layer) {
 		for number := l.firstSave; number <= l.lastSave; number++ {
 			b.delete(journalKey(r.id, t, number))
 		}
-		r.store.countJournal(t, -l.journalBytes)
+		r.store.journalBytes.Add(-l.journalBytes)
 		r.store.deletedBytes.Add(l.journalBytes - r.dropSeparated(b, t, &l))
 	}
 }

@@ -286,7 +286,7 @@ func TestAChecksumCoversEveryKindOfRow(t *testing.T) {
 func TestAStoreReportsThatCompactionsAreBehindUntilTheyCatchUp(t *testing.T) {
 	s := open(t, disk.New())
 	for i := 0; !s.CompactionBehind(); i++ {
-		if i > 100 || s.WriteStalled() {
+		if i > 100 || s.WriteStalled(0) {
 			t.Fatal("runs pile up in memory unnoticed")
 		}
 		fill(t, s, describe(keyspace.RangeID(i), "", ""), strings.Repeat("x", 4<<10), 0)

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/multiraft/host"
+)
+
+// These tests are about the store's journal, whose runs take memory until a compaction has put them in a file.
+
+// newSmallJournals returns a cluster whose nodes save every write at once, in journals that have so large a share.
+func newSmallJournals(t *testing.T, shareBytes int64) *testCluster {
+	tuning := host.DefaultTuning(1, 64<<20)
+	tuning.JournalBytes, tuning.SaveBytes = shareBytes, 1
+	return tunedTestCluster(t, 1, tuning)
+}
+
+func isCompactionPool(name string) bool { return strings.HasPrefix(name, "compact") }
+
+func setOf(key string, valueBytes int) command.Request {
+	set := command.Command{Op: command.Set, Value: strings.Repeat("v", valueBytes)}
+	return command.Request{Key: key, Commands: []command.Command{set}}
+}
+
+func TestCompactionsKeepUpThoughTheyWaitLongForEachTurn(t *testing.T) {
+	t.Parallel()
+	const shareBytes = 4 << 20
+	w := newSmallJournals(t, shareBytes)
+	for _, m := range w.Machines {
+		m.Process().Lag = func(pool string) time.Duration {
+			if isCompactionPool(pool) {
+				return 100 * time.Millisecond
+			}
+			return 0
+		}
+	}
+	for i := range 160 {
+		w.attempt(setOf(fmt.Sprint(i%testRanges, "/", i), 64<<10), time.Second, func(command.Status, time.Duration) {})
+		w.Run(25 * time.Millisecond)
+		for _, m := range w.Machines {
+			if bytes := m.Member().Host.Stats().JournalBytes; bytes > 2*shareBytes*9/10 {
+				t.Fatalf("after %d writes, the journal of %v has %d bytes", i, m, bytes)
+			}
+		}
+	}
+}
+
+func TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem(t *testing.T) {
+	t.Parallel()
+	const shareBytes, carts, lines, ttl, stall = 128 << 10, 200, 64, 20 * time.Second, 30 * time.Second
+	w := newSmallJournals(t, shareBytes)
+	var basket []byte
+	var slowest time.Duration
+	for i := range lines {
+		key := fmt.Sprintf("0/%02d/%x", i, w.Uint64())
+		basket = command.AppendLines(basket, command.Line{Key: key, Quantity: 1})
+		delivery := command.Command{Op: command.StockAdd, ID: "delivery", N: carts}
+		w.insist(command.Request{Key: key, Commands: []command.Command{delivery}}, time.Second, w.Now(), &slowest)
+	}
+	for range carts {
+		w.Run(50 * time.Millisecond)
+		reserve := command.Command{Op: command.CartReserve, N: 1, M: ttl.Milliseconds(), Value: string(basket)}
+		q := command.Request{Key: fmt.Sprintf("0/cart/%x", w.Uint64()), Commands: []command.Command{reserve}}
+		w.insist(q, time.Second, w.Now(), &slowest)
+	}
+	w.Run(time.Second)
+	leader, _ := w.Leader(w.RangeOf("0").ID)
+	if open := leader.Member().Carts.Stats().OpenCarts; open != carts {
+		t.Fatalf("%d carts are open", open)
+	}
+	oneCart{w, leader}.stallLeader("compact", stall)
+	w.Run(stall - time.Second)
+	bytes := leader.Member().Host.Stats().JournalBytes
+	t.Log(bytes)
+	if bytes < 2*shareBytes || bytes > 5*shareBytes/2 {
+		t.Errorf("a journal with a share of %d bytes has %d", shareBytes, bytes)
+	}
+	w.Require("the carts expire once the compactions go on", 10*time.Second, func() bool {
+		return leader.Member().Carts.Stats().OpenCarts == 0
+	})
+}
+
+func TestCompactionsThatAreBehindOnEveryNodeCutNoHistory(t *testing.T) {
+	t.Parallel()
+	const shareBytes, stall = 256 << 10, 5 * time.Second
+	w := newSmallJournals(t, shareBytes)
+	f := followFeed(w.Cluster)
+	first := f.first
+	f.ask(w.next(command.StockAdd))
+	for _, m := range w.Machines {
+		oneCart{w, m}.stallLeader("compact", stall)
+	}
+	for i := range 20 {
+		w.attempt(setOf(fmt.Sprint("0/", i), 32<<10), time.Second, func(command.Status, time.Duration) {})
+		w.Run(stall / 25)
+	}
+	for _, m := range w.Machines {
+		if !m.Member().Host.Stats().CompactionBehind {
+			t.Fatalf("the compactions of %v are not behind", m)
+		}
+	}
+	w.Run(stall)
+	f.ask(w.next(command.StockAdd))
+	if f.finish(); f.first != first || f.counts.Count != 2 {
+		t.Errorf("a reader that kept up has had %d events since it last started", f.counts.Count)
+	}
+}
