@@ -15,9 +15,12 @@ import (
 const (
 	// heapPercent of the memory is the most that the Go runtime is given.
 	heapPercent = 65
-	// The pool can always have one part in poolShare. The rest is for the binary and for the collector's overshoot.
+	// The pool can have one part in poolShare, unless the process is over its memory. The rest is for the binary and for the collector's overshoot.
 	// With cgo, that rest also covers Pebble's fortieth, which is then outside the heap.
 	poolShare = 4
+	// Beyond mostPercent, the pool gives up all but one part in squeezedShare of that. The other half of the tenth that
+	// a node may go over is left for what the heap can grow by between two looks.
+	mostPercent, squeezedShare = 105, 8
 	// sharedPercent is what the two may fill together while the heap lends. The pool gives way to any overshoot then.
 	sharedPercent = 98
 	// slackBytes come out of the pool and the budget for requests, since neither the binary nor the overshoot shrinks with the memory.
@@ -40,6 +43,21 @@ func (m memoryBudget) mostHeap() int64 { return int64(m) / 100 * heapPercent }
 func (m memoryBudget) leastPool() int64 {
 	share := int64(m) / poolShare
 	return share - min(share/2, slackBytes)
+}
+
+func (m memoryBudget) squeezedPool() int64 { return m.leastPool() / squeezedShare }
+
+// heapCeilings returns the heaps that fit beside the pool's share, and beside a pool that has been squeezed.
+func (m memoryBudget) heapCeilings() []int64 {
+	roomBytes := int64(m)/100*mostPercent - binaryBytes
+	return []int64{roomBytes - m.leastPool(), roomBytes - m.squeezedPool()}
+}
+
+// poolBeside returns the limit of a pool that has been allotted so many bytes, beside all else that is resident.
+// What is live is known only after a collection, so this is what answers a sudden peak.
+func (m memoryBudget) poolBeside(allottedBytes, othersBytes int64) int64 {
+	share := min(m.leastPool(), int64(m)/100*mostPercent-othersBytes)
+	return max(min(allottedBytes, int64(m)-othersBytes), share, m.squeezedPool())
 }
 
 // divide returns the limits of a heap that has so many live bytes, and of a pool that could use demandBytes.
@@ -71,8 +89,10 @@ func newMemoryDivider(budget memoryBudget) *memoryDivider {
 // run never returns.
 func (d *memoryDivider) run() {
 	const (
-		// While the heap lends, a flood must not be able to fill a tenth of the memory between two looks.
-		lendingPeriod, idlePeriod = 20 * time.Millisecond, 250 * time.Millisecond
+		// While the heap lends, or the memory is nearly full, a flood must not be able to fill a tenth of it between
+		// two looks.
+		watchfulPeriod, idlePeriod = 20 * time.Millisecond, 250 * time.Millisecond
+		nearlyFullPercent          = 90
 		// The live heap counts as its recent peak, which takes about fadeTime to fade. So the pool is not always changing size.
 		fadeTime = 2 * time.Minute
 	)
@@ -80,12 +100,12 @@ func (d *memoryDivider) run() {
 	for period := idlePeriod; ; cadence.Sleep(period) {
 		peakLiveBytes = max(gcpace.LiveBytes(), peakLiveBytes-peakLiveBytes/int64(fadeTime/period))
 		heapBytes, poolBytes := d.budget.divide(peakLiveBytes, d.pool.DemandBytes())
-		if period = idlePeriod; poolBytes > d.budget.leastPool() {
-			// What is live is known only after a collection, so the pool also gives way to whatever is resident now.
-			unused := int64(d.budget) - resident.Bytes()
-			period, poolBytes = lendingPeriod, max(min(poolBytes, d.pool.ResidentBytes()+unused), d.budget.leastPool())
+		residentBytes := resident.Bytes()
+		isNearlyFull := residentBytes > int64(d.budget)/100*nearlyFullPercent
+		if period = idlePeriod; poolBytes > d.budget.leastPool() || isNearlyFull {
+			period = watchfulPeriod
 		}
-		d.pool.SetLimit(poolBytes)
+		d.pool.SetLimit(d.budget.poolBeside(poolBytes, residentBytes-d.pool.ResidentBytes()))
 		d.heapBytes.Store(heapBytes)
 	}
 }

@@ -23,3 +23,19 @@ func TestTheHeapLendsThePoolOnlyWhatItDoesNotNeed(t *testing.T) {
 		t.Errorf("the rows that a node of the shop leads get only %d MiB", pool>>20)
 	}
 }
+
+func TestThePoolGivesWayToAHeapThatWouldOverrunTheMemory(t *testing.T) {
+	for _, budget := range []memoryBudget{MinMemoryBytes, 256 << 20, 4 << 30} {
+		ceilings, share := budget.heapCeilings(), budget.leastPool()
+		if pool := budget.poolBeside(share, ceilings[0]+binaryBytes); pool != share {
+			t.Errorf("of %d bytes, the pool has %d beside a heap that fits, and not %d", budget, pool, share)
+		}
+		for heap := ceilings[0]; heap <= ceilings[1]; heap += 1 << 20 {
+			for _, allotted := range []int64{share, 2 * share} {
+				if pool := budget.poolBeside(allotted, heap+binaryBytes); heap+binaryBytes+pool > int64(budget)/100*105 {
+					t.Fatalf("of %d bytes, the pool keeps %d beside a heap of %d", budget, pool, heap)
+				}
+			}
+		}
+	}
+}

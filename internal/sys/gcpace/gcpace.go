@@ -4,6 +4,7 @@
 package gcpace
 
 import (
+	"math"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -51,13 +52,17 @@ func Pace(limitBytes func() int64) {
 // The collector would otherwise run without a pause and free nothing, and a node
 // that is starved like that falls behind, which takes more memory still.
 //
-// The limit stops at ceilingBytes for as long as that leaves tightLimitPercent of the live heap, and during a passing peak.
+// The limit stops at each of the ceilings for as long as that leaves tightLimitPercent of the live heap, and during a
+// passing peak.
 // warn is called each time that the limit rises past warnBytes.
-func AdjustLimit(limitBytes func() int64, ceilingBytes, warnBytes int64, warn func(liveBytes int64)) {
-	rule := limitRule{ceilingBytes: ceilingBytes}
+func AdjustLimit(limitBytes func() int64, ceilings []int64, warnBytes int64, warn func(liveBytes int64)) {
+	rules := make([]limitRule, len(ceilings))
+	for i, bytes := range ceilings {
+		rules[i].ceilingBytes = bytes
+	}
 	for limit := limitBytes(); ; cadence.Sleep(time.Second) {
 		live := LiveBytes()
-		wanted := max(rule.next(live), limitBytes())
+		wanted := max(leastLimit(rules, live), limitBytes())
 		if wanted > warnBytes && limit <= warnBytes {
 			warn(live)
 		}
@@ -89,6 +94,15 @@ func (r *limitRule) next(liveBytes int64) (limitBytes int64) {
 		return ampleBytes
 	}
 	return min(ampleBytes, r.ceilingBytes)
+}
+
+// leastLimit gives each rule a sample, and returns the least limit that they call for.
+func leastLimit(rules []limitRule, liveBytes int64) int64 {
+	limitBytes := int64(math.MaxInt64)
+	for i := range rules {
+		limitBytes = min(limitBytes, rules[i].next(liveBytes))
+	}
+	return limitBytes
 }
 
 // LiveBytes returns what the last collection found live.
