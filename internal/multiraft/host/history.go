@@ -76,7 +76,8 @@ func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedO
 	now := h.cfg.Clock.Now()
 	asked := now - (h.cfg.Runtime.Now() - began) // or each try would choose a later sweep, and wait again
 	page, awaited, err := a.machine.OpenHistory(read.Call, apply.HistoryRead{
-		Now: asked, Window: g.HistoryWindow(), Lineage: h.self.Cluster ^ uint64(h.self.Lineage),
+		Now: asked, Window: g.HistoryWindow(), OtherWindows: h.history.ShortWindows(),
+		Lineage: h.self.Cluster ^ uint64(h.self.Lineage),
 	})
 	if page != nil {
 		g.readAside(read, page.Read)

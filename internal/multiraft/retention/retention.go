@@ -7,6 +7,7 @@ package retention
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,8 @@ type Budget struct {
 	leastRoom atomic.Int64
 	// leastKept is how far back the histories of all the ranges that are led here are complete.
 	leastKept atomic.Int64
+	// shortWindows is what ShortWindows returns, or nil before the first Review.
+	shortWindows atomic.Pointer[[]time.Duration]
 }
 
 // New returns a Budget that has room for any window, until its first Review.
@@ -75,9 +78,36 @@ func (b *Budget) Review(now time.Duration, reviewRanges func(now time.Duration) 
 	if b.WindowWithin(room) < b.cfg.Window() {
 		b.cfg.Observer.Event(observe.HistoryShortened, 0)
 	}
+	b.noteShortWindows(room)
 	least, kept := reviewRanges(now)
 	b.leastRoom.Store(int64(min(least, cmp.Or(room, Unlimited))))
 	b.leastKept.Store(int64(kept))
+}
+
+func (b *Budget) noteShortWindows(ownRoom time.Duration) {
+	var windows []time.Duration
+	note := func(room time.Duration) {
+		if window := b.WindowWithin(max(room, minorityWindow)); window < b.cfg.Window() {
+			windows = append(windows, window)
+		}
+	}
+	note(cmp.Or(ownRoom, Unlimited))
+	for _, n := range b.cfg.Liveness.All() {
+		if n.Live {
+			note(statedRoom(n.HistoryRoom))
+		}
+	}
+	slices.Sort(windows)
+	b.shortWindows.Store(&windows)
+}
+
+// ShortWindows returns the windows to which this node or its neighbours have shortened their ranges' histories.
+// The caller must not change them.
+func (b *Budget) ShortWindows() []time.Duration {
+	if windows := b.shortWindows.Load(); windows != nil {
+		return *windows
+	}
+	return nil
 }
 
 // historyBudgetBytes returns how large a node's histories may be, given how large they are.

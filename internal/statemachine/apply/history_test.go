@@ -33,6 +33,8 @@ type reader struct {
 	// ahead is how far the cluster time that chooses its sweeps is ahead of the hints in the node's writes.
 	ahead        time.Duration
 	betweenPages func() // may be nil
+	// firstWindow, unless it is zero, is that of the range which chooses the sweeps. The node's is then another's.
+	firstWindow time.Duration
 }
 
 func (n *node) startReader(op command.Op, ahead time.Duration) *reader {
@@ -51,7 +53,11 @@ func (r *reader) sweep() (items []command.Item, _ command.Code) {
 			call.Request = r.cursor.FeedRequest(2, r.filter)
 		}
 		m := r.owner(call.Key)
-		page, awaited, _ := m.OpenHistory(call, HistoryRead{Now: r.now + r.ahead, Window: r.history, Lineage: r.lineage})
+		read := HistoryRead{Now: r.now + r.ahead, Window: r.history, Lineage: r.lineage}
+		if r.firstWindow != 0 {
+			read.Window, read.OtherWindows = r.firstWindow, []time.Duration{time.Second, r.history}
+		}
+		page, awaited, _ := m.OpenHistory(call, read)
 		if call.Status == command.Unavailable {
 			h := r.header(m)
 			h.Now = awaited
@@ -112,10 +118,17 @@ func holdFor(id string, quantity int64, ttl time.Duration) command.Command {
 	return command.Command{Op: command.Reserve, ID: id, N: quantity, M: ttl.Milliseconds()}
 }
 
-func TestAReaderThatIsGainingIsNotTrimmed(t *testing.T) {
+func TestAReaderThatIsGainingIsNotTrimmed(t *testing.T) { gainOnTheWriter(t, 0) }
+
+func TestAReaderThatIsGainingIsNotTrimmedWhereALaterRangeKeepsLess(t *testing.T) {
+	gainOnTheWriter(t, 30*24*time.Hour)
+}
+
+func gainOnTheWriter(t *testing.T, firstWindow time.Duration) {
 	const keys, eventPeriod = 8, 10 * time.Second
 	n, made, read := newRecordingNode(t), 0, 0
 	r := n.startReader(command.FeedSweep, 0)
+	r.firstWindow = firstWindow
 	r.betweenPages = func() { // a page has two events, so the reader is twice as fast as the writer
 		n.now += eventPeriod
 		n.run(fmt.Sprint("k", made%keys), add(fmt.Sprint(made), 1))

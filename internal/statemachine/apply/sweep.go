@@ -41,6 +41,8 @@ type HistoryRead struct {
 	Now     time.Duration // the cluster time at which the read came
 	Window  time.Duration // how much history the range keeps
 	Lineage uint64        // see command.Sweep
+	// OtherWindows is how much some other ranges keep, which the sweep may reach later.
+	OtherWindows []time.Duration
 }
 
 // OpenHistory begins a read of the history.
@@ -62,7 +64,7 @@ func (m *Machine) OpenHistory(call *command.Call, read HistoryRead) (_ *Page, aw
 	if s.To == 0 {
 		s = nextSweep(s, read.Now, read.Lineage)
 		if c.Op == command.FeedSweep {
-			s.To = min(s.To, s.From+command.LogicalTimeOf(longestSweep(read.Now-s.From.Duration(), read.Window)))
+			s.To = min(s.To, s.From+command.LogicalTimeOf(read.longestSweep(read.Now-s.From.Duration())))
 		}
 	}
 	needsHistory := s.From != s.To || c.Op.ReadsState()
@@ -105,7 +107,15 @@ func nextSweep(s command.Sweep, now time.Duration, lineage uint64) command.Sweep
 // A sweep needs its oldest changes until it has ended. A reader that is gaining takes less time over a sweep than that
 // covers, so a sweep must cover less than the time that those changes have left. It should not be needlessly short,
 // since each passes over all later changes too.
-func longestSweep(behind, window time.Duration) time.Duration {
+//
+// A window that the reader has passed already sets no limit. Either it is of other keys, or no sweep can save the reader.
+func (read *HistoryRead) longestSweep(behind time.Duration) time.Duration {
+	window := read.Window
+	for _, other := range read.OtherWindows {
+		if other > behind {
+			window = min(window, other)
+		}
+	}
 	return max((window-behind)/2, sweepPeriod)
 }
 
