@@ -51,7 +51,7 @@ func TestCompactionsKeepUpThoughTheyWaitLongForEachTurn(t *testing.T) {
 
 func TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem(t *testing.T) {
 	t.Parallel()
-	const shareBytes, carts, lines, ttl, stall = 128 << 10, 200, 64, 20 * time.Second, 30 * time.Second
+	const shareBytes, carts, lines, ttl, stall = 128 << 10, 300, 64, 20 * time.Second, 30 * time.Second
 	w := newSmallJournals(t, shareBytes)
 	var basket []byte
 	var slowest time.Duration
@@ -62,7 +62,7 @@ func TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem(t *testing.T) {
 		w.insist(command.Request{Key: key, Commands: []command.Command{delivery}}, time.Second, w.Now(), &slowest)
 	}
 	for range carts {
-		w.Run(50 * time.Millisecond)
+		w.Run(40 * time.Millisecond)
 		reserve := command.Command{Op: command.CartReserve, N: 1, M: ttl.Milliseconds(), Value: string(basket)}
 		q := command.Request{Key: fmt.Sprintf("0/cart/%x", w.Uint64()), Commands: []command.Command{reserve}}
 		w.insist(q, time.Second, w.Now(), &slowest)
@@ -75,8 +75,7 @@ func TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem(t *testing.T) {
 	oneCart{w, leader}.stallLeader("compact", stall)
 	w.Run(stall - time.Second)
 	bytes := leader.Member().Host.Stats().JournalBytes
-	t.Log(bytes)
-	if bytes < 2*shareBytes || bytes > 5*shareBytes/2 {
+	if bytes < 2*shareBytes || bytes > 3*shareBytes {
 		t.Errorf("a journal with a share of %d bytes has %d", shareBytes, bytes)
 	}
 	w.Require("the carts expire once the compactions go on", 10*time.Second, func() bool {

@@ -90,6 +90,9 @@ func (r *Range) write(kind RecordKind, entries []*pb.Entry, w Waiter) {
 
 // push indexes the entry after the last, whose data ends at end.
 func (r *Range) push(term uint64, change bool, data []byte, end position) {
+	if invariants.Enabled && len(data) > MaxEntryBytes {
+		panic(fmt.Sprintf("r%d: an entry has %d bytes, which no follower would take", r.id, len(data)))
+	}
 	if len(r.terms) == 0 || r.lastTerm != term {
 		r.terms, r.lastTerm = append(r.terms, EntryID{Index: r.Last().Index + 1, Term: term}), term
 	}

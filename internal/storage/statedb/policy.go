@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/storage/room"
 )
 
@@ -147,12 +148,18 @@ func (s *Store) CompactionBehind() bool { return s.journalBytes.Load() > s.journ
 // WriteStalled reports whether compactions are so far behind that no write which begins something should be taken, if the
 // journal had so many more bytes.
 func (s *Store) WriteStalled(moreBytes int64) bool {
-	return s.journalBytes.Load()+moreBytes > s.journalMemory()*2
+	return s.journalBytes.Load()+moreBytes > s.stallBytes()
 }
 
 // JournalFull reports whether the journal has also used the room beyond that, which is for the writes that end
 // something. Those add to it like any other, so now all must wait.
-func (s *Store) JournalFull() bool { return s.journalBytes.Load() > s.journalMemory()*17/8 }
+func (s *Store) JournalFull() bool { return s.journalBytes.Load() > s.stallBytes()+s.journalMemory()/8 }
+
+// stallBytes is twice the journal's share, and room for the largest value with its change. On a small node, that one
+// write would otherwise take the journal from behind to stalled.
+func (s *Store) stallBytes() int64 {
+	return 2*s.journalMemory() + min(2*command.MaxValueBytes, s.journalMemory()/2)
+}
 
 // noteGrowth is told a tree's size in the journal after a save, lest the next Policy come too late.
 func (s *Store) noteGrowth(journalBytes int64) {
