@@ -29,7 +29,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 
 - [A recovery from a survivor that had been behind for an id window can leave half a transfer, unlisted](long-absent-survivor-halves-transfer.md)
 - [The mend makes a lost sale on top of a stock-take that a woken leader had logged](mend-lowers-unconfirmed-stock-take.md)
-- [On nodes that pause, an overload is left to time out](pauses-turn-overload-into-timeouts.md)
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
@@ -106,6 +105,7 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [The shipped pod had no temporary folder, and its image no authorities](pod-lacks-what-verbs-need.md)
 - [A roll that did not wait for cold nodes gave up commands](busy-stop-refuses.md)
 - [Where hosts stole processor time, nodes refused commands beside idle cores, and leaderships did not rest](stolen-time-brings-refusals.md)
+- [On nodes that pause, an overload was left to time out](pauses-turn-overload-into-timeouts.md)
 - [`roll.sh` succeeded on a machine that is not in the cluster](roll-skips-misspelt-machine.md)
 - [An undo skipped keys that only lay between those of a later import](undo-skips-keys-of-no-later-import.md)
 - [An import created a key again that was deleted while it ran](import-creates-deleted-key.md)

@@ -147,7 +147,8 @@ type Quota struct {
 	bounds           bounds
 	underWay, taken  int64
 	credit, favoured int64 // the limit's when the quota was opened, and the reserves that have used some
-	refused          uint64
+	refused, expired uint64
+	isOverloaded     bool
 }
 
 // Open returns the quota beside so many calls that are under way. It must be closed. A nil Controller admits all.
@@ -157,11 +158,15 @@ func (c *Controller) Open(stage Stage, underWay int64) Quota {
 	}
 	l := &c.limits[stage]
 	l.underWay.Store(underWay)
-	if now := c.rt.Now(); int64(now) >= c.sampleAt.Load() && c.mu.TryLock() {
+	now := c.rt.Now()
+	if int64(now) >= c.sampleAt.Load() && c.mu.TryLock() {
 		c.sample(now)
 		c.mu.Unlock()
 	}
-	return Quota{controller: c, stage: stage, bounds: l.inForce(), underWay: underWay, credit: l.credit.Load()}
+	return Quota{
+		controller: c, stage: stage, bounds: l.inForce(), underWay: underWay,
+		credit: l.credit.Load(), isOverloaded: l.overloaded(now),
+	}
 }
 
 // Arrival is what admission goes by, of a command that has come.
@@ -196,6 +201,13 @@ func (q *Quota) Take(a Arrival) bool {
 	return true
 }
 
+// NoteExpired counts a command whose deadline passed before the node came to it, and reports whether the stage is
+// overloaded. A pause leaves one burst of such commands. If they keep coming, the queue is as long as callers wait.
+func (q *Quota) NoteExpired() (isOverloaded bool) {
+	q.expired++
+	return q.isOverloaded
+}
+
 func (q *Quota) mayFavour() bool { return q.credit+q.taken >= (q.favoured+1)*callsPerFavour }
 
 // Close tells the Controller what was done with the quota.
@@ -208,6 +220,9 @@ func (q *Quota) Close() {
 	l.admitted.Add(q.taken)
 	if change := min(q.taken-q.favoured*callsPerFavour, mostCredit-q.credit); change != 0 {
 		l.credit.Add(change)
+	}
+	if q.expired > 0 {
+		l.expired.Add(int64(q.expired))
 	}
 	if q.refused == 0 {
 		return

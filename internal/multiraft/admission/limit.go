@@ -106,6 +106,7 @@ type limit struct {
 	credit               atomic.Int64 // admitted calls that have yet to pay for a favour; see callsPerFavour
 	underWay             atomic.Int64 // when a quota was last opened, or notOpened if none was since the last sample
 	admitted, refused    atomic.Int64 // since the last sample
+	expired              atomic.Int64 // likewise; see Quota.NoteExpired
 
 	// These are under Controller.mu.
 	floorEndsAt        float64
@@ -123,9 +124,12 @@ func (l *limit) refusing(now time.Duration) bool { return int64(now) < l.refusin
 func (l *limit) overloaded(now time.Duration) bool { return int64(now) < l.overloadedUntil.Load() }
 
 // followRefusals finds the stage overloaded once it has been refusing for responseTime, with no break of linger.
-// A single burst is refused sooner than that.
+// A single burst is refused sooner than that. Only time in which the stage would have refused an excess counts, towards
+// the run or towards a break: not a pause, and not the catch-up that the pause's arrears excuse.
 func (l *limit) followRefusals(now, elapsed time.Duration, refused int64) {
-	l.refusedFor, l.calmFor = l.refusedFor+min(elapsed, longestSample), l.calmFor+elapsed
+	if ran := min(elapsed, longestSample); refused > 0 || l.excused(now) == 0 {
+		l.refusedFor, l.calmFor = l.refusedFor+ran, l.calmFor+ran
+	}
 	if l.calmFor > linger {
 		l.refusedFor = 0
 	}
@@ -135,6 +139,14 @@ func (l *limit) followRefusals(now, elapsed time.Duration, refused int64) {
 	if l.calmFor = 0; l.refusedFor >= responseTime {
 		l.overloadedUntil.Store(int64(now + staysInForce))
 	}
+}
+
+// excused returns the arrears for which the bounds leave room, in time at the usual rate.
+func (l *limit) excused(now time.Duration) time.Duration {
+	if !l.queue.isCatchingUp() || l.overloaded(now) {
+		return 0
+	}
+	return time.Duration(l.queue.arrears / l.queue.usualRate * float64(time.Second))
 }
 
 func (l *limit) inForce() bounds { return bounds{l.calls.Load(), l.backlogMillis.Load()} }
@@ -151,16 +163,13 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 	}
 	isLate, isRefusing := delay > target, l.refusing(now)
 	l.queue.follow(elapsed, isLate, t)
-	l.followRefusals(now, elapsed, t.refused)
+	l.followRefusals(now, elapsed, t.refused+l.expired.Swap(0))
 	if isLate { // if the process stood still, that time tells nothing of its queues
 		elapsed = min(elapsed, longestSample)
 	}
 	seen.turnWait, seen.diskWait = l.turnWait.follow(seen.turnWait, elapsed), l.diskWait.follow(seen.diskWait, elapsed)
 
-	var excused time.Duration // the arrears, in time at the usual rate
-	if l.queue.isCatchingUp() && !l.overloaded(now) {
-		excused = time.Duration(l.queue.arrears / l.queue.usualRate * float64(time.Second))
-	}
+	excused := l.excused(now)
 	// Lesser arrears come and go in an overload too, and must not keep the bounds from shrinking.
 	if !isLate || excused <= hiccup {
 		leastShare := float64(leastPatience) / float64(mostPatience)

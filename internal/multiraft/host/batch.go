@@ -155,8 +155,10 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 		v.group.redirect(c)
 	case b.compactionBehind && !h.takesDespiteCompactions(c):
 		b.refuse(c, command.Overloaded, command.Storage)
-	case !b.abreast && h.awaitsNews(v.group), c.Deadline != 0 && b.now > c.Deadline:
+	case !b.abreast && h.awaitsNews(v.group):
 		b.refuse(c, command.Unavailable, command.NoCause)
+	case c.Deadline != 0 && b.now > c.Deadline:
+		b.refuseExpired(c)
 	case b.refusesNewCommand(v.group, c), h.refusesCart(c), h.refusesUntilMended(c):
 	case isChore(c) && b.holdsForTurn(c):
 	case b.quota.Take(admission.Arrival{Rank: c.Rank(), BacklogMillis: c.BacklogMillis, Routed: !c.Direct}):
@@ -174,6 +176,16 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 func (b *batch) refuse(c *command.Call, status command.Status, cause command.Cause) {
 	c.Status, c.Cause = status, cause
 	b.refused = append(b.refused, c)
+}
+
+// refuseExpired turns away a call whose deadline has passed. If the load is to blame, its router must hear of that, or
+// it would go on sending more than the node can even read in time.
+func (b *batch) refuseExpired(c *command.Call) {
+	if isOverloaded := b.quota.NoteExpired(); isOverloaded {
+		b.refuse(c, command.Overloaded, command.NodeLoad)
+	} else {
+		b.refuse(c, command.Unavailable, command.NoCause)
+	}
 }
 
 // charge reports whether a call may wait in a range. If not, it is refused.

@@ -334,6 +334,9 @@ func (r *Router) take(w *work, a *attempt) {
 		a.node.meter.Observe(r.now(w), r.now(w)-a.sent)
 		a.node.window.noteAnswer(r.now(w), a.sent, a.ahead)
 	}
+	if a.Cause == command.NodeLoad { // even if the call has ended: in the worst overloads, every refusal comes too late
+		a.node.window.noteOverloaded(r.now(w), a.sent)
+	}
 	a.node.window.open--
 	if a.large > 0 {
 		r.sendWaitingLarge(w, a)
@@ -388,9 +391,6 @@ func (r *Router) judge(w *work, f *Flight, a *attempt) {
 		r.giveUp(w, f)
 	case command.Overloaded, command.DiskFull:
 		f.refusal = outcomeOf(a)
-		if a.Cause == command.NodeLoad {
-			a.node.window.noteOverloaded(r.now(w))
-		}
 		// A cart that has been accepted is finished in any case. To stop asking would save nothing, and leave it in doubt.
 		awaitsCart := f.inDoubt && f.call.Commands[0].Op.Cart()
 		if a.Status == command.Overloaded && (f.call.WaitOnOverload || awaitsCart) || a.node.window.mayRetry(f, r.now(w)) {

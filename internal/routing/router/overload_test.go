@@ -135,3 +135,22 @@ func TestAThrottlePassesMoreReservesThanReads(t *testing.T) {
 		t.Errorf("%d reads and %d reserves were sent", reads, reserves)
 	}
 }
+
+func TestRefusalsThatComeAfterTheirCallsHaveEndedStillSpareTheNode(t *testing.T) {
+	const offered, timeout = 5, 100 * time.Millisecond
+	var w *world
+	w = newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+		w.After(2*timeout, func() { c.Fail(command.Overloaded, command.NodeLoad) })
+	})
+	for range 2000 {
+		for range offered {
+			call := w.call("k", command.StockGet)
+			call.Timeout = timeout
+			w.Submit([]*command.Call{&call.Call})
+		}
+		w.pass(time.Millisecond)
+	}
+	if sent := len(w.copies); sent > offered*2000/2 {
+		t.Errorf("the node was sent %d copies, and served none", sent)
+	}
+}

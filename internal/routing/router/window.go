@@ -101,11 +101,14 @@ func (l *lateness) follow(now, took time.Duration, isLate bool) (isStanding bool
 
 func (win *window) noteServed() { win.served, win.spent = win.served+1, max(win.spent-1, 0) }
 
-func (win *window) noteOverloaded(now time.Duration) {
+// noteOverloaded takes the refusal of a copy. It weighs as of when the copy was sent. A node that wakes refuses at once
+// all that it was sent meanwhile, and would otherwise be left idle for that.
+func (win *window) noteOverloaded(now, sent time.Duration) {
 	if now >= win.until {
 		win.refusingSince = now
 	}
-	win.refused, win.until, win.isThrottled = win.refused+1, now+throttleLasts, now >= win.refusingSince+queueGrace
+	win.refused += weightAfter(now - sent)
+	win.until, win.isThrottled = now+throttleLasts, now >= win.refusingSince+queueGrace
 	if win.served < 1 {
 		win.until = now + idleThrottleLasts
 	}
@@ -144,10 +147,16 @@ func (win *window) noteAnswer(now, sent time.Duration, ahead int) {
 	}
 }
 
+func weightAfter(age time.Duration) float64 { return math.Exp(-float64(age) / float64(decayTime)) }
+
+// age lets the outcomes fade. What a node has served does not fade while it is silent, since a pause makes it no weaker.
 func (win *window) age(now time.Duration) {
 	if elapsed := now - win.agedAt; elapsed >= decayTime/16 {
-		kept := math.Exp(-float64(elapsed) / float64(decayTime))
-		win.served, win.refused, win.agedAt = win.served*kept, win.refused*kept, now
+		kept := weightAfter(elapsed)
+		win.refused, win.agedAt = win.refused*kept, now
+		if isSilent := win.open > 0 && now > win.answeredAt+queueTarget; !isSilent {
+			win.served *= kept
+		}
 	}
 }
 

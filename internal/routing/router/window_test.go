@@ -138,12 +138,12 @@ func TestOneBurstOfRefusalsBeginsNoThrottle(t *testing.T) {
 		win.noteServed()
 	}
 	for end := now + queueGrace/2; now < end; now += 10 * time.Microsecond {
-		win.noteOverloaded(now)
+		win.noteOverloaded(now, now)
 	}
 	if !win.allows(unlucky{}, now, command.Ordinary) {
 		t.Error("a call was held back")
 	}
-	if win.noteOverloaded(now + queueGrace/2); win.allows(unlucky{}, now+queueGrace/2, command.Ordinary) {
+	if win.noteOverloaded(now+queueGrace/2, now+queueGrace/2); win.allows(unlucky{}, now+queueGrace/2, command.Ordinary) {
 		t.Error("refusals that last have begun no throttle")
 	}
 }
