@@ -17,6 +17,7 @@ const (
 	// The node's patience is for how long it serves the input that it has found in a socket, before it refuses the
 	// rest. That begins at mostPatience, so that a node which has stood still can catch up.
 	leastPatience, mostPatience = 15 * time.Millisecond, 500 * time.Millisecond
+	leastShare                  = float64(leastPatience) / float64(mostPatience)
 	// leastCalls may always be under way, so a few callers who each wait for their answer are never refused.
 	leastCalls = 256
 	// burstCalls may be under way on a node that has been idle, however long they wait at first.
@@ -163,7 +164,11 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 	}
 	isLate, isRefusing := delay > target, l.refusing(now)
 	l.queue.follow(elapsed, isLate, t)
-	l.followRefusals(now, elapsed, t.refused+l.expired.Swap(0))
+	expired := l.expired.Swap(0)
+	l.followRefusals(now, elapsed, t.refused+expired)
+	if expired > 0 && l.overloaded(now) { // the queues outlast their callers, so they may not take their time to shrink
+		l.share = leastShare
+	}
 	if isLate { // if the process stood still, that time tells nothing of its queues
 		elapsed = min(elapsed, longestSample)
 	}
@@ -172,7 +177,6 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 	excused := l.excused(now)
 	// Lesser arrears come and go in an overload too, and must not keep the bounds from shrinking.
 	if !isLate || excused <= hiccup {
-		leastShare := float64(leastPatience) / float64(mostPatience)
 		ease := float64(target-delay) / float64(max(target, delay))
 		if ease > 0 && isRefusing {
 			ease /= slowGrowth

@@ -38,4 +38,7 @@ func TestCallsThatKeepExpiringUnreadAreAnOverloadAndOneBurstOfThemIsNot(t *testi
 	if !expire(responseTime) {
 		t.Error("the overload is not found")
 	}
+	if share := n.limits[Serving].share; share > 2*leastShare {
+		t.Errorf("the bounds have shrunk only to %.2f", share)
+	}
 }

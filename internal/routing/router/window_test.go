@@ -161,3 +161,16 @@ func TestWindowDoesNotHideASilentNode(t *testing.T) {
 		t.Errorf("%d calls were refused", o.refused)
 	}
 }
+
+func TestAThrottleForgetsNothingOfWhatANodeServedBeforeItsPause(t *testing.T) {
+	const served, pause = 1000, 2 * decayTime
+	now := time.Hour
+	win := &window{agedAt: now, answeredAt: now, served: served, open: 2 * served}
+	win.age(now + pause)
+	for range win.open {
+		win.noteOverloaded(now+pause, now)
+	}
+	if win.served != served || win.refused > served/2 {
+		t.Errorf("afterwards it counts %.0f calls as served and %.0f as refused", win.served, win.refused)
+	}
+}
