@@ -62,7 +62,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [Each merge left a tombstone in memory](tombstones-grow-for-ever.md)
 - [Two sound nodes wait beside two on old folders](two-against-two.md)
 - [One bad page on each of two nodes stopped every range](two-bad-pages-stop-cluster.md)
-- [A learner that has crashed waits for the dead node that it is to replace](crashed-learner-delays-repair.md)
 - [In two more seeds the cluster does not settle](two-seeds-do-not-settle.md)
 - [A planned stop cut a pipeline whose sender had paused](stop-cuts-paused-pipeline.md)
 - [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
@@ -696,6 +695,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [A learner that has crashed waited for the dead node that it was to replace](crashed-learner-delays-repair.md)
 - [A follower's kept batch overwrote counts that had been read afresh](kept-batch-overwrites-fresh-counts.md)
 - [Ending an order with hundreds of part sales took a node beyond `--memory`](long-order-overruns-memory.md)
 - [Ranges forgot carts before a late recovery, if a lost node was back on an old folder](old-folder-lets-ticks-run.md)

@@ -1,4 +1,4 @@
-# After a power cut to all, one bad page keeps its range waiting (open)
+# After a power cut to all, one bad page kept its range waiting
 
 **Found by.** An independent review of recovery. The last release waits too.
 
@@ -6,12 +6,16 @@
 
 **Cause.** A damaged replica never runs, so it answers no recovery request, though its log is whole. The others wait for that answer, and it is erased only once they serve.
 
-**Considered, and not built.**
+**Fix.** A damaged replica is a *witness*. It answers a survey with its term and the end of its log, and sends that end to whoever asks, just as it would while surveying. It has no Raft, and changes nothing.
+A voter that has held out for some member's log for 5 s asks that member for it. The argument for safety is the old one: to the others, a witness is a member that answered and then stopped.
+One whose log is damaged too, or ends before its state, does not answer.
 
 | The damaged replica would | Why not |
 |---|---|
-| Answer with the end of its log. | If that is the longest, as a leader's often is, the others hold out for entries that it does not send. |
+| Only answer with the end of its log. | If that is the longest, as a leader's often is, the others hold out for entries that it does not send. |
 | Answer as if it had lost its log. | That is an automatic excuse. It loses a write if another disk is old, though this log still has that write. |
-| Run without applying, so that it answers and sends its tail. | This looks right. But it is a new state in the protocol that guards confirmed writes, and needs a model and a review first. |
+| Run without applying. | We had expected to need this. But it is a new state in the protocol that guards confirmed writes, and nobody needs its vote. |
 
-**Test.** `TestAPowerCutToAllHealsThoughOneNodeHasLostAFile` and the scenario `known-issue-power-cut-with-bad-page-waits` are expected to fail.
+**What stays.** A witness applies nothing. So it cannot answer for the child of a split that it had yet to flush, nor while a change of members is committed and not applied. Those ranges still wait for `larch recover --excuse`.
+
+**Tests.** `TestAPowerCutToAllHealsThoughOneNodeHasLostAFile`, and the scenario `power-cut-with-bad-page`. In its second story only the witness has a confirmed write.

@@ -2,6 +2,7 @@ package rebalancer
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -112,10 +113,25 @@ func (s *Rebalancer) refresh(w *ledRange, status *host.Status) {
 		case m.Node == s.cfg.Node:
 		case f.Lost || f.Silent > followerSilenceLimit && s.nodePool.wellFor(m.Node) > followerSilenceLimit:
 			w.Broken, w.lost = append(w.Broken, m.Node), w.lost || f.Lost
+		case m.Learner && f.Silent > surveyTime && s.awaitsAbsentMember(w, m):
+			w.Broken = append(w.Broken, m.Node)
 		case !f.Current:
 			w.Lagging = append(w.Lagging, m.Node)
 		}
 	}
+}
+
+// surveyTime is longer than a replica that has lost its mark takes to hear from members that are running.
+const surveyTime = 3 * time.Second
+
+// awaitsAbsentMember reports whether a member's node has come back from a crash while another is away. The member then
+// takes no part until that one answers. If it is a learner, a new one on the same node is quicker.
+func (s *Rebalancer) awaitsAbsentMember(w *ledRange, m keyspace.Member) bool {
+	isAway := func(other keyspace.Member) bool {
+		return other.Node != s.cfg.Node && !s.cfg.Liveness.Get(other.Node).Live
+	}
+	hasCrashed := s.cfg.Liveness.Get(m.Node).Store.Incarnation > m.Store.Incarnation
+	return hasCrashed && s.nodePool.wellFor(m.Node) > surveyTime && slices.ContainsFunc(w.Members, isAway)
 }
 
 // follower returns the leader's view of a member, which is blank for one that Raft has yet to hear of.

@@ -258,9 +258,7 @@ func TestAPowerCutToAllHealsThoughOneNodeHasLostAFile(t *testing.T) {
 	if refused := refusalsAfterCut(false); refused > 0 {
 		t.Fatalf("with all their files, %d ranges refuse a write", refused)
 	}
-	var waits error
 	if refused := refusalsAfterCut(true); refused > 0 {
-		waits = fmt.Errorf("%d ranges refuse a write", refused)
+		t.Errorf("%d ranges refuse a write", refused)
 	}
-	knownissue.Expect(t, "power-cut-with-bad-page-waits", waits)
 }

@@ -35,10 +35,19 @@ type departure struct {
 	// damaged says that part of the state cannot be read. It is set before any group starts.
 	//
 	// Damage may pass, as when files are put back, so such a dismissal is never recorded. Until the replica is erased,
-	// nobody is told that it is lost, and it counts only as away.
+	// nobody is told that it is lost.
 	damaged bool
+	// witness, unless it is nil, is what such a replica would have begun from; see replica.Testify.
+	witness *replica.Start
 	// recorded says that the log durably bars the dismissed replica from voting. Any goroutine may read it.
 	recorded atomic.Bool
+}
+
+// testify has a damaged replica answer a member that is recovering.
+func (s *departure) testify(m *replica.Message) {
+	if g := s.group; g.phase == dismissed && s.witness != nil {
+		replica.Testify(&g.host.settings, g, *s.witness, m)
+	}
 }
 
 // remove dismisses a replica that has left its range.

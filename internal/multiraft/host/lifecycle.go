@@ -136,6 +136,9 @@ func (g *group) start(flushed, fresh bool) {
 		switch {
 		case g.departure.damaged:
 			h.cfg.Logger.Error("a replica's files are damaged; it has stopped, and will be rebuilt", "range", g.id)
+			if isMember := g.self > g.tombstone && !start.Range.Removed(g.self); isMember && g.log.Replica == g.self {
+				g.departure.witness = &start
+			}
 			g.dismiss("")
 		case g.self <= g.tombstone || start.Range.Removed(g.self):
 			g.dismiss("")

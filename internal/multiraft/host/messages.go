@@ -72,6 +72,9 @@ func (h *Host) deliver(m *replica.Message) {
 	case m.Kind == replica.KeysHeld && g != nil:
 		g.departure.noteOffer(m.Descriptor)
 		return
+	case g != nil && g.self == m.To && g.departure.damaged && m.IsForWitness():
+		g.post(func() { g.departure.testify(m) })
+		return
 	case g == nil || g.self != m.To || g.wasDismissed.Load():
 		h.deliverToMissing(m, g)
 		return

@@ -272,10 +272,14 @@ func (c *recovery) takeRequest(request *Message) {
 		r.moveToTerm(request.Term)
 	}
 	if request.Number != 0 && (c.survey == nil || r.log.Recovery != raftlog.Amnesiac) {
-		m := request.Reply(RecoveryResponse)
-		m.Number = request.Number
-		c.responses = append(c.responses, m)
+		c.oweResponse(request)
 	}
+}
+
+func (c *recovery) oweResponse(request *Message) {
+	m := request.Reply(RecoveryResponse)
+	m.Number = request.Number
+	c.responses = append(c.responses, m)
 }
 
 // sendResponses answers those who asked, once what it says is durable.

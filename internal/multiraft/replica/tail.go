@@ -7,23 +7,25 @@ import (
 )
 
 // A voter that recovers holds out for the best log that it hears of. If that log's owner is not going to be elected, the
-// voter copies the end of that log, with no leader to send it. There are two cases:
+// voter copies the end of that log, with no leader to send it. There are three cases:
 //
 //   - The survey waits for some member. The best log's disk may be lost or rolled back meanwhile, and all would then hold
 //     out for entries that nobody has.
 //   - The best log is a learner's (see survey.logCounts).
+//   - It is a witness's (see witness.go). Nothing says so, but its owner has long failed to be elected.
 //
 // The copying is what a late append of some leader's could have done, but for the acknowledgement, which is not sent. It
 // is safe because the voter's log only becomes more up to date. By Raft's own argument, such a log has every entry of
 // ours that is committed, or ever will be.
 
-// askForTail asks the learners, if we hold out for entries that we lack.
+// askForTail asks those who will not be elected, if we hold out for entries that we lack.
 func (r *Replica) askForTail() {
 	if r.recovery.mayVoteFor(r.log.Last()) {
 		return
 	}
 	for _, member := range r.desc.Members {
-		if member.Learner && member.Replica != r.self {
+		mayBeWitness := r.recovery.stranded() && member.Node == r.recovery.bound.seenAt
+		if (member.Learner || mayBeWitness) && member.Replica != r.self {
 			r.requestTail(member.Replica)
 		}
 	}
@@ -50,6 +52,10 @@ func (r *Replica) requestTail(from keyspace.ReplicaID) {
 // offerTail sends the next entries that a member lacks, unless a leader is spreading them anyway.
 func (r *Replica) offerTail(request *Message) {
 	r.processReady()
+	r.sendTail(request)
+}
+
+func (r *Replica) sendTail(request *Message) {
 	last, after := r.log.Last(), r.sharedWith(request)
 	hasNext := r.log.Base().Index <= after && after < last.Index
 	if r.isServedWithout(request.From) || !request.End.Before(last) || !hasNext {
