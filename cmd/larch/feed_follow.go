@@ -51,6 +51,9 @@ func (c *feedFollowCmd) Run(ctx context.Context) error {
 	if c.output, err = c.chooseOutput(); err != nil {
 		return err
 	}
+	if c.isToStream() {
+		go watchReader()
+	}
 	if cursor != "" && c.Exec == "" && outputEndsWithinALine() {
 		// Otherwise the first repeated event would be joined to that line, and be unreadable.
 		if _, err := fmt.Fprintln(stdout); err != nil {

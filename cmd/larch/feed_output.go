@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -64,8 +65,20 @@ func (syncedFile) deliver(_ context.Context, lines []byte) error {
 // their reader has dealt with them.
 type stream struct{ unreadBytes func() (int, error) }
 
+// readerHasLeft stays set though a named pipe gets a new reader, which would not know what the last one had read.
+var readerHasLeft atomic.Bool
+
+// watchReader waits for a hang-up.
+func watchReader() {
+	const forEver = -1
+	readerHasLeft.Store(readerLeavesWithin(forEver))
+}
+
 func (s stream) deliver(ctx context.Context, lines []byte) error {
 	const lookMillis = 2
+	if readerHasLeft.Load() {
+		return errReaderLeft
+	}
 	if err := writeLines(dataOut(), lines); err != nil {
 		return err
 	}
@@ -93,7 +106,7 @@ func readerLeavesWithin(millis int) bool {
 		// A poll for no event ends early only at a hang-up.
 		closed, err := unix.Poll([]unix.PollFd{{Fd: int32(unix.Stdout)}}, millis)
 		if err != unix.EINTR {
-			return closed > 0
+			return closed > 0 || readerHasLeft.Load()
 		}
 	}
 }

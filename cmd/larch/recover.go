@@ -120,7 +120,8 @@ func revoked(rec command.Record) (value string, isToken bool) {
 // mendAfter awaits the mend of the carts and says what it has done, if any recovery may have lost writes. That need not
 // be this run's, since an earlier one may have been interrupted before it came here.
 //
-// A node of an earlier release does not mend by itself. Beside one, this command does the work and records its end.
+// A node of an earlier release does not mend by itself. Beside one, and for a recovery that such a release has
+// begun, this command does the work and records its end.
 func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error {
 	if c.Excuse || outcome.Lineage == 0 {
 		return nil
@@ -144,7 +145,7 @@ func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error
 	mendErr := cartmend.RunAfter(ctx, cluster, report, c.commentary())
 	warnOfUnlistedCarts(c.commentary(), status.Nodes)
 	err = errors.Join(mendErr, c.listImportsAtRisk(ctx, outcome))
-	if err != nil || mendsByItself || status.Format < formats.V11.Number() { // which records no unfinished recovery
+	if err != nil || status.Format < formats.V11.Number() { // which records no unfinished recovery
 		return err
 	}
 	return cluster.FinishRecovery(ctx, outcome.Lineage)

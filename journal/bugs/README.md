@@ -700,6 +700,8 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [Ending an order with hundreds of part sales took a node beyond `--memory`](long-order-overruns-memory.md)
 - [Ranges forgot carts before a late recovery, if a lost node was back on an old folder](old-folder-lets-ticks-run.md)
 - [The last release's `larch recover` sold a cart twice in a cluster of format 12](old-recover-sells-twice.md)
+- [In a partition, the packages kept returning to a node that could not serve their keys](packages-return-to-a-home-without-their-keys.md)
+- [A read error of a moment cost a node its whole store](passing-read-error-costs-store.md)
 - [A copy that was dated ahead became valid once its id had been forgotten](postdated-copy-counts-twice.md)
 - [For half a second after a restore, ranges answered by their backup's format](restored-ranges-serve-by-old-rules.md)
 - [One silent name server locked the packages out of a healthy cluster](slow-lookups-lock-packages-out.md)
@@ -711,7 +713,9 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
 - [A repair made a node without a region a voter](repair-votes-without-region.md)
+- [The packages wrote to another cluster whose node shared a name with their own](stranger-in-a-name-misleads-packages.md)
 - [With TLS, a name whose first address refused crashed Node.js](tls-with-two-addresses-crashes-node-js.md)
+- [A roll mended an old recovery unasked, and lowered a right stock-take](upgrade-mends-over-stock-take.md)
 - [The wait passed while ranges had no copy in the second region](wait-passes-with-one-region.md)
 - [The admin client judged a removal by a part of the fleet](client-judges-part-of-fleet.md)
 - [The survival of a zone was one flag for the whole fleet](zone-survival-was-one-flag.md)

@@ -111,6 +111,9 @@ func TestAClientReturnsToItsNode(t *testing.T) {
 			}
 			return nil
 		})
+		if key := *nodes.checkedKey.Load(); key != "kettle" {
+			t.Errorf("it has asked its home about %q, and not about the key that the home had failed", key)
+		}
 	})
 }
 

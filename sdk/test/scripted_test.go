@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,8 +30,8 @@ const (
 // pause, within a reply, delays the rest of it by pauseTime.
 const pause, pauseTime = "\x00", 100 * time.Millisecond
 
-// homeCheck is what a client asks a node that it has left. No script sees it.
-const homeCheck = "STOCK.STATUS larchkv home"
+// homeCheck matches what a client asks a node that it has left. No script sees it.
+var homeCheck = regexp.MustCompile(`^STOCK\.STATUS (.*) home$`)
 
 const (
 	tooOld   = "-TRYAGAIN\tsent too long ago"
@@ -51,6 +52,7 @@ type scripted struct {
 	absent     atomic.Pointer[string]     // the addresses of nodes that are listed, and not scripted
 	tls        atomic.Pointer[tls.Config] // If this is set, new connections use TLS.
 	frozenHome atomic.Bool                // No node answers a homeCheck.
+	checkedKey atomic.Pointer[string]     // that of the last homeCheck
 	serving    atomic.Int64               // how many connections are still being read
 
 	mu       sync.Mutex
@@ -125,9 +127,11 @@ func (s *scripted) serve(conn net.Conn, node int, answer script) {
 		case strings.HasPrefix(command, "CLIENT SENTAT"):
 			date, _ = strconv.ParseInt(string(read.Args[2]), 10, 64)
 			reply = fmt.Sprint(":", s.tick.Load())
-		case command == homeCheck && s.frozenHome.Load():
-			reply = freeze
-		case command != homeCheck && !strings.HasPrefix(command, "CLIENT"):
+		case homeCheck.MatchString(command):
+			if s.checkedKey.Store(&homeCheck.FindStringSubmatch(command)[1]); s.frozenHome.Load() {
+				reply = freeze
+			}
+		case !strings.HasPrefix(command, "CLIENT"):
 			reply = answer(command, s.record(command, node, date, conn))
 		}
 		switch reply {

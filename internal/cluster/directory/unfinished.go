@@ -12,6 +12,10 @@ import (
 
 const unfinishedName, mendReportName = "unfinished-recovery", "mend-report"
 
+// mendsItself is the record's value since format 12's release. The one before wrote another, and left the mend to its
+// command. Stock may have been taken while such a record stood, so the cluster must not make lost sales unasked.
+const mendsItself = "mend"
+
 // WithUnfinishedRecovery returns the records of a directory that goes on from c, and whose ranges may have lost writes.
 // It changes nothing before formats.V11, which adds that record.
 func (c *Cache) WithUnfinishedRecovery(records []command.Record) []command.Record {
@@ -22,11 +26,14 @@ func (c *Cache) WithUnfinishedRecovery(records []command.Record) []command.Recor
 		isOfFinishedMend := rec.Name == mendReportName && !c.RecoveryIsUnfinished()
 		return rec.Name == unfinishedName || isOfFinishedMend
 	})
-	return append(records, command.Record{Name: unfinishedName, Epoch: c.Record(unfinishedName).Epoch + 1, Value: "yes"})
+	return append(records, command.Record{Name: unfinishedName, Epoch: c.Record(unfinishedName).Epoch + 1, Value: mendsItself})
 }
 
 // RecoveryIsUnfinished reports whether writes may have been lost since the carts were last mended.
 func (c *Cache) RecoveryIsUnfinished() bool { return c.Record(unfinishedName).Value != "" }
+
+// AwaitsMend reports whether the cluster has yet to finish such a recovery by itself.
+func (c *Cache) AwaitsMend() bool { return c.Record(unfinishedName).Value == mendsItself }
 
 // FinishRecovery records that the carts have been mended in this lineage.
 func (d *Directory) FinishRecovery(done func(error)) {

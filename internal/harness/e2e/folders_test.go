@@ -600,6 +600,26 @@ func TestACorruptStoreIsSetAsideOnlyOnceOthersServeItsRanges(t *testing.T) {
 	}
 }
 
+func TestAReadErrorThatPassesCostsNoStore(t *testing.T) {
+	t.Parallel()
+	const givesEIO = "/proc/self/mem" // at any low offset
+	if _, err := os.Stat(givesEIO); err != nil {
+		t.Skip("only Linux has a file that cannot be read")
+	}
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 5 a -> 5")
+	n := c.Node(0)
+	n.Stop()
+	manifests, _ := filepath.Glob(filepath.Join(n.Data, "state", "MANIFEST-*"))
+	manifest, sound := slices.Max(manifests), filepath.Join(n.Data, "..", "sound")
+	must(t, errors.Join(os.Rename(manifest, sound), os.Symlink(givesEIO, manifest), n.Spawn()))
+	shows(t, n.LogTail, "input/output error")
+	must(t, errors.Join(os.Rename(sound, manifest), n.AwaitReady(bounded(t))))
+	if _, err := os.Stat(filepath.Join(n.Data, "aside")); err == nil {
+		t.Error("the store has been set aside")
+	}
+}
+
 func TestStoresThatAreAllCorruptAreLeftAlone(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})

@@ -90,6 +90,41 @@ func TestAFollowerPassesNothingThatItsReaderMayHaveLost(t *testing.T) {
 	}
 }
 
+func TestAFollowerNoticesThatItsNamedPipeHasHadAnotherReader(t *testing.T) {
+	t.Parallel()
+	c, file, fifo := start(t, devcluster.Config{Nodes: 1}), filepath.Join(t.TempDir(), "cursor"), filepath.Join(t.TempDir(), "fifo")
+	must(t, errors.Join(os.WriteFile(file, []byte(c.send("FEED.START", "k", "l")), 0o600), syscall.Mkfifo(fifo, 0o600)))
+	open := func(flag int) *os.File {
+		end, err := os.OpenFile(fifo, flag, 0)
+		must(t, err)
+		t.Cleanup(func() { end.Close() })
+		return end
+	}
+	reader := open(os.O_RDONLY | syscall.O_NONBLOCK)
+	follower, _ := c.followFeed(open(os.O_WRONLY), "k", "l", "--cursor-file", file)
+	c.send("STOCK.ADD", "k", 1, "first")
+	_, err := bufio.NewReader(reader).ReadString('\n')
+	must(t, err)
+	shows(t, contentOf(file+".last"), "first")
+	// The next reader comes once the follower has ended, or else while it still waits for the feed.
+	ended := make(chan error, 1)
+	go func() { ended <- follower.Wait() }()
+	reader.Close()
+	select {
+	case err = <-ended:
+	case <-time.After(1500 * time.Millisecond):
+		go io.Copy(io.Discard, open(os.O_RDONLY|syscall.O_NONBLOCK))
+		c.send("STOCK.ADD", "k", 1, "second")
+		select {
+		case err = <-ended:
+		case <-bounded(t).Done():
+		}
+	}
+	if kept := contentOf(file + ".last")(); err == nil || !strings.Contains(kept, "first") {
+		t.Errorf("the follower has ended with %v, and keeps %q", err, kept)
+	}
+}
+
 func TestKnownIssueAReaderThatQueuesTwoBatchesAndCrashesLosesTheFirst(t *testing.T) {
 	t.Parallel()
 	c, file := start(t, devcluster.Config{Nodes: 1}), filepath.Join(t.TempDir(), "cursor")

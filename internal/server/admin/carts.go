@@ -69,7 +69,7 @@ func (s service) FinishRecovery(ctx context.Context, request *adminpb.FinishReco
 	if uint64(m.Lineage) != request.Lineage {
 		return nil, toStatus(errors.New("this node is of another recovery than the one whose carts were mended"))
 	}
-	if m.Directory.Formats().Active >= formats.V12 { // every node mends, and only a mend knows when it has finished
+	if m.Directory.Formats().Active >= formats.V12 && m.Directory.AwaitsMend() { // only that knows when it has finished
 		return &adminpb.Empty{}, nil
 	}
 	return &adminpb.Empty{}, await(ctx, m.Directory.FinishRecovery)
@@ -83,7 +83,7 @@ func (s service) ReportMend(ctx context.Context, _ *adminpb.Empty) (*adminpb.Men
 	if err != nil {
 		return nil, err
 	}
-	isUnfinished := m.Directory.RecoveryIsUnfinished() // first, so that a finished mend's report is whole
+	isUnfinished := m.Directory.AwaitsMend() // first, so that a finished mend's report is whole
 	return &adminpb.MendReport{Unfinished: isUnfinished, Found: []byte(m.Directory.MendReport())}, nil
 }
 

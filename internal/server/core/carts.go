@@ -23,7 +23,7 @@ func (m *Member) newCartDriver(cfg Config) *cartdriver.Driver {
 // newMender comes after the host is opened.
 func (m *Member) newMender(cfg Config) *cartaudit.Mender {
 	return cartaudit.NewMender(cartaudit.MenderConfig{
-		Runtime: m.rt, Router: m.Router, IsUnfinished: m.Directory.RecoveryIsUnfinished,
+		Runtime: m.rt, Router: m.Router, IsUnfinished: m.Directory.AwaitsMend,
 		Leads:  func() bool { return m.leadsDirectory() && (cfg.DelaysMend == nil || !cfg.DelaysMend()) },
 		Finish: m.Directory.FinishRecovery,
 		Boundaries: func() (starts []string) {
@@ -49,7 +49,7 @@ func (m *Member) newMender(cfg Config) *cartaudit.Mender {
 // learnOfMend has the node go by whether its copy of the directory has a recovery that is unfinished.
 func (m *Member) learnOfMend() {
 	m.mu.Lock() // or an earlier reading could be stored last
-	m.Host.SetMending(m.Directory.RecoveryIsUnfinished())
+	m.Host.SetMending(m.Directory.AwaitsMend())
 	m.mu.Unlock()
 	m.mender.Wake()
 }
@@ -57,7 +57,7 @@ func (m *Member) learnOfMend() {
 // keepsTicks reports whether the node is to advance the ticks. They stand still from the loss of a range's majority
 // until any recovery has been mended. So no range forgets a cart of which that one may have lost a part.
 func (m *Member) keepsTicks() bool {
-	return m.leadsDirectory() && !m.Directory.RecoveryIsUnfinished() && !m.seesRangeWithoutMajority() &&
+	return m.leadsDirectory() && !m.Directory.AwaitsMend() && !m.seesRangeWithoutMajority() &&
 		!m.rebalancer.HearsOfLeaderlessRange()
 }
 

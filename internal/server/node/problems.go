@@ -77,9 +77,10 @@ func cutOffCheck(m *core.Member) problem.Check {
 
 func recoveryCheck(m *core.Member) problem.Check {
 	return problem.Check{
-		Kind:    "recovery-unfinished",
-		Why:     "keys may lack sales that their carts have made, since the mend after larch recover has not finished",
-		Advice:  "it ends by itself if every range has a leader; stock-takes, part sales, exports and backups wait",
+		Kind: "recovery-unfinished",
+		Why:  "keys may lack sales that their carts have made, since the mend after larch recover has not finished",
+		Advice: "it ends by itself if every range has a leader; stock-takes, part sales, exports and backups wait. " +
+			"If an earlier release began it, run larch recover again, and then take stock",
 		Present: m.Directory.RecoveryIsUnfinished,
 	}
 }

@@ -29,6 +29,10 @@ import (
 // complaintPeriod is how often a node that cannot start yet says why.
 const complaintPeriod = 30 * time.Second
 
+// No disk says whether a read error will pass. A node tries again for readPatience before it gives up its whole store,
+// which leaves most of a minute for the rebuild. If the cluster needs that store, it goes on trying every rereadPeriod.
+const readPatience, rereadPeriod = 10 * time.Second, 5 * time.Second
+
 // Run runs a node until ctx ends, or until it turns out to be unwelcome in its cluster.
 // It opens its folder again for each step of larch recover, and to set aside one that is corrupt or that its cluster no
 // longer hears. If its disk is full, it waits.
@@ -38,11 +42,21 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	tenure := &tenure{began: time.Now()}
-	var complainAt time.Time
+	var complainAt, unreadableSince time.Time
 	for startAnew := false; ctx.Err() == nil; {
-		switch err := run(ctx, cfg, tenure, startAnew); {
+		err := run(ctx, cfg, tenure, startAnew)
+		isUnreadable := errors.Is(err, datadir.ErrCorrupt) && errors.Is(err, pread.ErrUnreadable)
+		if !isUnreadable {
+			unreadableSince = time.Time{}
+		} else if unreadableSince.IsZero() {
+			cfg.Logger.Warn("the store cannot be read; trying again", "error", err)
+			unreadableSince = time.Now()
+		}
+		switch {
 		case errors.As(err, &tenure.reopening):
 			startAnew, tenure.hasReopened = false, true
+		case isUnreadable && time.Since(unreadableSince) < readPatience:
+			sleep(ctx, time.Second)
 		case errors.Is(err, datadir.ErrCorrupt) && !startAnew:
 			err := awaitServedByOthers(ctx, cfg, err)
 			if err != nil && !errors.Is(err, errReadAgain) {
@@ -68,8 +82,7 @@ var errReadAgain = errors.New("the store is to be read again")
 // reopenOnceReadable runs until ctx ends. A replica that a read error has stopped is kept while no other node serves its
 // keys, and only a new opening of the folder starts it again. No disk says that it is well again, so this asks it.
 func (n *node) reopenOnceReadable(ctx context.Context, end func(cause error)) {
-	const period = 5 * time.Second
-	for sleep(ctx, period) {
+	for sleep(ctx, rereadPeriod) {
 		if n.core.HasReadErrorPassed() {
 			n.cfg.Logger.Warn("opening the data folder again, since a file that could not be read now can be")
 			end(reopening{})
@@ -111,8 +124,12 @@ func awaitServedByOthers(ctx context.Context, cfg Config, corruption error) erro
 	defer client.Close()
 	client.Pin(cmp.Or(cluster, cfg.Cluster))
 	cfg.Logger.Error("the data will be set aside and rebuilt, once every range is served without this node", "error", corruption)
+	period := complaintPeriod
+	if errors.Is(corruption, pread.ErrUnreadable) {
+		period = rereadPeriod
+	}
 	for {
-		attempt, cancel := context.WithTimeout(ctx, complaintPeriod)
+		attempt, cancel := context.WithTimeout(ctx, period)
 		err := client.AwaitAvailable(attempt, 1)
 		cancel()
 		if err == nil || ctx.Err() != nil {

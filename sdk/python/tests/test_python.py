@@ -5,6 +5,7 @@ import itertools
 import os
 import pickle
 import socket
+import socketserver
 import subprocess
 import sys
 import threading
@@ -15,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, assert_type, cast
 
 import larchkv
-from larchkv import _blocking_io, commands
+from larchkv import _blocking_io, _nodes, commands
 
 ADDRESSES = os.environ["SDK_ADDRESSES"]
 
@@ -182,6 +183,34 @@ class PythonTest(unittest.TestCase):
         with larchkv.Client(f"node.test:{ADDRESSES.rpartition(':')[2]}", timeout=30) as larch:
             self.assertEqual(larch.stock_get(self.key).on_hand, 0)
         self.assertGreater(next(lookups), 1)
+
+    def test_a_stranger_among_the_addresses_of_a_name_gets_no_command(self) -> None:
+        class Stranger(socketserver.StreamRequestHandler):
+            def handle(self) -> None:
+                while count := self.rfile.readline():
+                    words = [self.rfile.readline() for _ in range(2 * int(count[1:]))]
+                    info = b"larch_cluster_id:1 larch_id_window_ms:1000"
+                    self.wfile.write(b"$%d\r\n%s\r\n" % (len(info), info) if words[1] == b"INFO\r\n" else b"+OK\r\n")
+
+        port, look_up = int(ADDRESSES.rpartition(":")[2]), socket.getaddrinfo
+        stranger = self.enterContext(socketserver.ThreadingTCPServer(("127.0.0.2", port), Stranger))
+        stranger.daemon_threads = True
+        threading.Thread(target=stranger.serve_forever).start()
+        self.addCleanup(stranger.shutdown)
+
+        def resolver(host: str, *more: Any, **options: Any) -> Any:
+            hosts = ["127.0.0.1", "127.0.0.2"] if host == "node.test" else [host]
+            return [place for host in hosts for place in look_up(host, *more, **options)]
+
+        self.enterContext(unittest.mock.patch("socket.getaddrinfo", resolver))
+        self.enterContext(unittest.mock.patch.object(_nodes, "SURVEY_GRACE", 60))
+        self.larch.stock_get(self.key)
+        cluster_id = f"{self.larch._nodes._cluster_id:x}"
+        for _ in range(10):
+            with larchkv.Client(f"node.test:{port}", timeout=60) as larch:
+                self.assertRaisesRegex(larchkv.OtherClusterError, "different clusters", larch.stock_get, self.key)
+            with larchkv.Client(f"node.test:{port}", timeout=60, cluster_id=cluster_id) as larch:
+                self.assertEqual(larch.stock_get(self.key).on_hand, 0)
 
     def test_a_silent_address_of_a_name_is_passed_over(self) -> None:
         port = int(ADDRESSES.rpartition(":")[2])

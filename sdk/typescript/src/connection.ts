@@ -114,6 +114,11 @@ export class Connection {
     return !this.#retired && this.#redis.isReady;
   }
 
+  /** The IP address that it has connected to. */
+  get ip(): string | undefined {
+    return this.#tcp?.remoteAddress;
+  }
+
   /** Connects, and presents the token. */
   async open(limits: Limits): Promise<void> {
     // A socket that turns to its host's next address gets a new handle, and TLS would go on to use the closed one.

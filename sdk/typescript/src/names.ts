@@ -1,7 +1,7 @@
 /** Looks names up. */
 
 import dns, {type LookupAddress} from "node:dns";
-import type {LookupFunction} from "node:net";
+import {isIP, type LookupFunction} from "node:net";
 import {setTimeout as sleep} from "node:timers/promises";
 
 /**
@@ -15,20 +15,26 @@ export function shuffled<T>(items: readonly T[]): T[] {
   return items.map(item => ({item, rank: Math.random()})).sort((a, b) => a.rank - b.rank).map(({item}) => item);
 }
 
+/** Has a socket try some IP addresses in turn, whatever its host. */
+export function among(ips: LookupAddress[]): LookupFunction {
+  return (_host, options, done) => {
+    if (options.all || !ips[0]) process.nextTick(done, null, ips);
+    else process.nextTick(done, null, ips[0].address, ips[0].family);
+  };
+}
+
 /** A lookup cannot be interrupted, and keeps one of Node's few threads. So callers that want the same name share it. */
 export class Names {
   readonly #underWay = new Map<string, Promise<LookupAddress[]>>();
   readonly #found = new Map<string, LookupAddress[]>();
 
-  /** Gives a socket its host's IP addresses in random order, so that a retry may reach another of the host's nodes. */
-  readonly lookup: LookupFunction = (host, options, done) => {
+  /** Returns a host's IP addresses in random order, so that a retry may reach another of the host's nodes. */
+  async lookUp(host: string): Promise<LookupAddress[]> {
+    const family = isIP(host);
+    if (family) return [{address: host, family}];
     const fresh = this.#lookUp(host), last = this.#found.get(host);
-    (last ? Promise.race([fresh, sleep(LOOKUP_GRACE_MS, last, {ref: false})]) : fresh).then(found => {
-      const all = shuffled(found);
-      if (options.all || !all[0]) done(null, all);
-      else done(null, all[0].address, all[0].family);
-    }, (error: unknown) => { done(error as Error, []); });
-  };
+    return shuffled(await (last ? Promise.race([fresh, sleep(LOOKUP_GRACE_MS, last, {ref: false})]) : fresh));
+  }
 
   /** Returns what the latest lookup of a host has found. */
   known(host: string): string[] {

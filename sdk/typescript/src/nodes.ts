@@ -1,12 +1,12 @@
 /** The nodes at a client's addresses: which cluster they belong to, and the connections to them. */
 
+import type {LookupAddress} from "node:dns";
 import {ErrorReply} from "@redis/client";
 import {type Address, Connection, type Credentials, type Limits, LONGEST_TIMER_MS} from "./connection.js";
-import {
-  ForbiddenError, InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError,
-} from "./errors.js";
+import {InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError} from "./errors.js";
 import {Link} from "./links.js";
-import {Names, shuffled} from "./names.js";
+import {among, Names, shuffled} from "./names.js";
+import type {Name} from "./results.js";
 import {errorClass, type ErrorClass} from "./wire.js";
 
 // Once most addresses have named their cluster, the others have this long in which to contradict them.
@@ -15,7 +15,8 @@ const SURVEY_GRACE_MS = 500;
 export const MAX_PATIENCE_MS = 4000;
 // A client that has left its home node looks so often, or up to twice as often, whether that serves again.
 const HOME_CHECK_MS = 10_000;
-const HOME_CHECK = ["STOCK.STATUS", "larchkv", "home"];
+// It asks about so many of the keys that the home has last failed, since in a partition a node serves only some.
+const HOME_CHECK_KEYS = 8;
 
 /** What a node says of its cluster. The id window is zero if the node has yet to hear of it. */
 interface Greeting {
@@ -81,6 +82,7 @@ export class Nodes {
   /** Programs that have the same list spread over its nodes, and those that lose one node spread over the others. */
   readonly #home: Address;
   #checkHomeAt: number | undefined;
+  #unservedKeys: readonly Name[] = ["larchkv"];
   readonly #credentials: Credentials;
   readonly #names = new Names();
   #clusterId: string | undefined;
@@ -115,42 +117,49 @@ export class Nodes {
   survey(limits: Limits): Promise<void> {
     if (this.#survey) return until(limits.deadline, this.#survey);
     return (this.#survey = this.#askAll(limits)
-      .then(answers => { this.#chooseCluster(answers); })
+      .then(found => { this.#chooseCluster(...found); })
       .finally(() => (this.#survey = undefined)));
   }
 
-  async #askAll(limits: Limits): Promise<Map<Address, Greeting | LarchError>> {
-    const answers = new Map<Address, Greeting | LarchError>();
-    let greeted = 0;
+  /** Returns each address's best answer, and the cluster of every host that has greeted. A name may have many. */
+  async #askAll(limits: Limits): Promise<[Map<Address, Greeting | LarchError>, Map<string, string>]> {
+    const answers = new Map<Address, Greeting | LarchError>(), clusters = new Map<string, string>();
+    const greeted = new Set<Address>();
     let grace: NodeJS.Timeout | undefined;
     await new Promise(stopWaiting => {
-      const ask = async (address: Address) => {
-        try {
-          const [link, greeting] = await this.#connect(address, limits, "nodes");
-          link.connection.retire();
-          answers.set(address, greeting);
-          if (2 * ++greeted > this.addresses.length) {
-            grace ??= setTimeout(stopWaiting, Math.min(SURVEY_GRACE_MS, limits.patienceMs));
-          }
-        } catch (error) {
-          answers.set(address, describeFailure(address, error));
+      const fail = (address: Address) => (error: unknown) => {
+        const earlier = answers.get(address);
+        if (!earlier || earlier instanceof NotAppliedError) answers.set(address, describeFailure(address, error));
+      };
+      const askHost = async (address: Address, ip: LookupAddress, label: string) => {
+        const [link, greeting] = await this.#connect(address, limits, ["nodes"], [ip]);
+        link.connection.retire();
+        answers.set(address, greeting);
+        clusters.set(label, greeting.clusterId);
+        if (2 * greeted.add(address).size > this.addresses.length) {
+          grace ??= setTimeout(stopWaiting, Math.min(SURVEY_GRACE_MS, limits.patienceMs));
         }
       };
-      void Promise.all(this.addresses.map(ask)).then(stopWaiting);
+      const ask = async (address: Address) => {
+        const ips = await this.#lookUp(address, limits);
+        const labelOf = (ip: LookupAddress) => (ips.length > 1 ? `${address.text} at ${ip.address}` : address.text);
+        await Promise.all(ips.map(ip => askHost(address, ip, labelOf(ip)).catch(fail(address))));
+      };
+      void Promise.all(this.addresses.map(address => ask(address).catch(fail(address)))).then(stopWaiting);
     });
     clearTimeout(grace);
-    return answers;
+    return [answers, clusters];
   }
 
-  #chooseCluster(answers: Map<Address, Greeting | LarchError>): void {
+  #chooseCluster(answers: Map<Address, Greeting | LarchError>, clusters: Map<string, string>): void {
+    if (new Set(clusters.values()).size > 1) {
+      const list = [...clusters].map(([host, clusterId]) => `${host} is of ${clusterId}`).join(", ");
+      throw new OtherClusterError(`the addresses belong to different clusters: ${list}; mend them, or give clusterId`);
+    }
     const found = this.addresses.flatMap(address => {
       const answer = answers.get(address);
       return !answer || answer instanceof LarchError ? [] : [{address, ...answer}];
     });
-    if (new Set(found.map(node => node.clusterId)).size > 1) {
-      const list = found.map(node => `${node.address.text} is of ${node.clusterId}`).join(", ");
-      throw new OtherClusterError(`the addresses belong to different clusters: ${list}; mend them, or give clusterId`);
-    }
     const [chosen] = found;
     if (!chosen) {
       const problems = [...answers.values()].filter(answer => answer instanceof LarchError);
@@ -183,6 +192,11 @@ export class Nodes {
     return this.addresses.filter(address => !found.some(node => node.address === address) && !isListed(address));
   }
 
+  /** Follows an attempt through a node that has not ended a command with these keys. */
+  noteUnserved(address: Address | undefined, keys: readonly Name[]): void {
+    if (address === this.#home && keys.length > 0) this.#unservedKeys = keys.slice(0, HOME_CHECK_KEYS);
+  }
+
   /**
    * Has a client that is away return, once its home serves. Restarts would otherwise sweep all clients together.
    * The check is made in the background, so that no call waits for a node that is still frozen or cut off.
@@ -199,17 +213,16 @@ export class Nodes {
 
   async #checkHome(): Promise<void> {
     const limits = {patienceMs: MAX_PATIENCE_MS, deadline: performance.now() + MAX_PATIENCE_MS};
-    let link: Link | undefined;
-    try {
-      [link] = await this.#connect(this.#home, limits);
-      await link.connection.ask(HOME_CHECK, limits);
-      this.preferred = this.#home;
-    } catch (error) {
-      // A token with a prefix gets NOPERM. But then the node has just had a second node vouch for that token.
-      if (error instanceof ErrorReply && errorClass(error.message) === ForbiddenError) this.preferred = this.#home;
-    } finally {
-      link?.connection.retire();
-    }
+    const link = await this.#connect(this.#home, limits).then(([opened]) => opened, () => undefined);
+    const checks = this.#unservedKeys.map(key => ["STOCK.STATUS", key, "home"]);
+    link?.connection.send(checks, limits, (replies, failure) => {
+      link.connection.retire();
+      // A token with a prefix may get NOPERM. But then the node has just had a second node vouch for that token.
+      const refusals = replies.filter(reply => reply instanceof ErrorReply).map(({message}) => errorClass(message));
+      if (!failure && !refusals.includes(NotAppliedError) && !refusals.includes(UnauthenticatedError)) {
+        this.preferred = this.#home;
+      }
+    });
   }
 
   /** Returns the connection that calls to a node share, if it is open. */
@@ -255,14 +268,24 @@ export class Nodes {
     for (const link of [...this.#shared.values(), ...[...this.#spare.values()].flat()]) link.connection.retire();
   }
 
-  async #connect(address: Address, limits: Limits, ...sections: string[]): Promise<[Link, Greeting]> {
-    const link = new Link(address, new Connection(address, this.#credentials, this.#names.lookup));
+  #lookUp({host}: Address, {patienceMs, deadline}: Limits): Promise<LookupAddress[]> {
+    return until(Math.min(performance.now() + patienceMs, deadline), this.#names.lookUp(host));
+  }
+
+  /** Connects to one of some IP addresses, or of all the host's. It passes over those of another cluster. */
+  async #connect(
+    address: Address, limits: Limits, sections: string[] = [], ips?: LookupAddress[],
+  ): Promise<[Link, Greeting]> {
+    ips ??= await this.#lookUp(address, limits);
+    const link = new Link(address, new Connection(address, this.#credentials, among(ips)));
     try {
       await link.connection.open(limits);
       return [link, await this.greet(link, limits, ...sections)];
     } catch (error) {
+      const others = ips.filter(ip => ip.address !== link.connection.ip);
       link.connection.retire();
-      throw error;
+      if (!(error instanceof OtherClusterError) || others.length === 0 || others.length === ips.length) throw error;
+      return this.#connect(address, limits, sections, others);
     }
   }
 

@@ -105,6 +105,7 @@ export class Sender {
     const unusable = new Set<Address>(); // These nodes have refused the token, or are of another cluster.
     for (let pauseMs = FIRST_PAUSE_MS; !(problem instanceof ClosedError); pauseMs *= 2) {
       calls = calls.filter(call => !call.ended);
+      if (calls[0]) nodes.noteUnserved(this.#address, [...calls[0].command.keys, ...calls[0].command.lineKeys]);
       if (!(problem instanceof NotAppliedError)) {
         // Without an address, it is the survey that has failed, which speaks for all of them.
         for (const address of this.#address ? [this.#address] : nodes.addresses) unusable.add(address);

@@ -5,12 +5,12 @@ import {randomUUID} from "node:crypto";
 import dns from "node:dns";
 import {once} from "node:events";
 import {createRequire} from "node:module";
-import {connect} from "node:net";
+import {connect, createServer as createPlainServer} from "node:net";
 import {pipeline} from "node:stream";
 import {test} from "node:test";
 import {createServer} from "node:tls";
 import {runInNewContext} from "node:vm";
-import {Client, commands, InvalidError} from "larchkv";
+import {Client, commands, InvalidError, OtherClusterError} from "larchkv";
 
 const addresses = process.env.SDK_ADDRESSES;
 const larch = new Client(addresses); // It is never closed, and must not keep the process running.
@@ -112,4 +112,32 @@ test("a name with an address that refuses does not crash a client with TLS", asy
     assert.equal((await secure.stockGet(randomUUID())).onHand, 0n);
     secure.close();
   }
+});
+
+test("a stranger among the addresses of a name gets no command", async t => {
+  const port = Number(addresses.split(":").at(-1)), info = "larch_cluster_id:1 larch_id_window_ms:1000";
+  const own = connect(port, "127.0.0.1").unref();
+  own.write("INFO server\r\n");
+  const clusterId = /larch_cluster_id:(\w+)/.exec(String(await once(own, "data")))[1];
+  // It greets later than the node, so that a slow machine cannot have it believed before the node has answered.
+  const stranger = createPlainServer(socket => {
+    socket.on("error", () => undefined).on("data", async () => {
+      await larch.stockGet("k");
+      socket.write(`$${info.length}\r\n${info}\r\n`);
+    }).unref();
+  });
+  await once(stranger.listen(port, "127.0.0.2").unref(), "listening");
+  const found = [{address: "127.0.0.1", family: 4}, {address: "127.0.0.2", family: 4}];
+  t.mock.method(dns, "lookup", (_host, _options, done) => setImmediate(done, null, found));
+  let refusals = 0;
+  for (let i = 0; i < 10; i++) {
+    const doubtful = new Client(`node.test:${port}`), told = new Client(`node.test:${port}`, {clusterId});
+    const outcome = await doubtful.stockGet(randomUUID()).catch(error => error);
+    if (outcome instanceof OtherClusterError && outcome.message.includes("different clusters")) refusals++;
+    else assert.equal(outcome.onHand, 0n); // The stranger was too late to contradict the node.
+    assert.equal((await told.stockGet(randomUUID())).onHand, 0n);
+    doubtful.close();
+    told.close();
+  }
+  assert.ok(refusals > 0);
 });

@@ -17,8 +17,8 @@ import redis
 from ._io import FAILURES, Address, Runtime
 from ._links import Link
 from ._names import Names
-from ._wire import error_class, text
-from .errors import ForbiddenError, InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError
+from ._wire import Command, error_class, text
+from .errors import InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError
 
 # Once most addresses have named their cluster, the others have this many seconds in which to contradict them.
 SURVEY_GRACE = 0.5
@@ -26,7 +26,8 @@ SURVEY_GRACE = 0.5
 MAX_PATIENCE = 4.0
 # A client that has left its home node looks so often, or up to twice as often, whether that serves again.
 HOME_CHECK_SECONDS = 10.0
-HOME_CHECK = [b"STOCK.STATUS", b"larchkv", b"home"]
+# It asks about so many of the keys that the home has last failed, since in a partition a node serves only some.
+HOME_CHECK_KEYS = 8
 
 
 class Greeting(NamedTuple):
@@ -35,6 +36,9 @@ class Greeting(NamedTuple):
     cluster_id: int
     id_window: float
     nodes: list[str]  # The HOST:PORT of each node's Redis port, be it dead or alive. Only a survey asks for them.
+
+
+Answers = dict[Address, Greeting | LarchError]
 
 
 def parse_addresses(addresses: str | Sequence[str]) -> list[Address]:
@@ -104,6 +108,7 @@ class Nodes:
         # For a node that has answered nothing since, when the first cancelled attempt through it began.
         self._silent_since: dict[Address, float] = {}
         self._check_home_at: float | None = None
+        self._unserved_keys: Sequence[bytes] = [b"larchkv"]
         self._begin_process()
 
     def _begin_process(self) -> None:
@@ -130,7 +135,7 @@ class Nodes:
         async def ask_and_choose() -> LarchError | None:
             try:
                 if not self.surveyed:
-                    self._choose_cluster(await self._ask_all(patience, deadline))
+                    self._choose_cluster(*await self._ask_all(patience, deadline))
             except LarchError as error:
                 return error
             finally:
@@ -143,39 +148,57 @@ class Nodes:
         if problem := await self._runtime.shield(ask_and_choose()):
             raise problem
 
-    async def _ask_all(self, patience: float, deadline: float) -> dict[Address, Greeting | LarchError]:
-        answers: dict[Address, Greeting | LarchError] = {}
+    async def _ask_all(self, patience: float, deadline: float) -> tuple[Answers, dict[str, int]]:
+        """Returns each address's best answer, and the cluster of every host that has greeted. A name may have many."""
+        answers: Answers = {}
+        clusters: dict[str, int] = {}
+        grace = min(SURVEY_GRACE, patience)
+
+        async def ask_host(address: Address, ip: str, label: str) -> bool:
+            """Reports whether it has greeted."""
+            try:
+                link, greeting = await self._connect(address, patience, deadline, b"nodes", ips=[ip])
+            except LarchError as error:
+                if not isinstance(error, NotAppliedError) and isinstance(answers.get(address), NotAppliedError):
+                    answers[address] = error
+                answers.setdefault(address, error)
+                return False
+            link.connection.abort()
+            clusters[label], answers[address] = greeting.cluster_id, greeting
+            return True
 
         async def ask(address: Address) -> bool:
             """Reports whether most addresses have now answered."""
             try:
-                link, answers[address] = await self._connect(address, patience, deadline, b"nodes")
-            except LarchError as error:
-                answers[address] = error
+                ips = await self._names.look_up(address.host, min(patience, deadline - time.monotonic()))
+            except FAILURES as failure:
+                answers[address] = describe_failure(address, failure)
                 return False
-            link.connection.abort()
+            labels = {ip: f"{address} at {ip}" if len(ips) > 1 else str(address) for ip in ips}
+            await self._runtime.run_together(
+                [functools.partial(ask_host, address, *host) for host in labels.items()], grace
+            )
             return 2 * sum(isinstance(answer, Greeting) for answer in answers.copy().values()) > len(self.addresses)
 
-        jobs = [functools.partial(ask, address) for address in self.addresses]
-        await self._runtime.run_together(jobs, min(SURVEY_GRACE, patience))
-        return answers.copy()  # A job that was left behind may still write to the original.
+        await self._runtime.run_together([functools.partial(ask, address) for address in self.addresses], grace)
+        return answers.copy(), clusters.copy()  # A job that was left behind may still write to the originals.
 
-    def _choose_cluster(self, answers: dict[Address, Greeting | LarchError]) -> None:
-        clusters = {address: answer.cluster_id for address, answer in answers.items() if isinstance(answer, Greeting)}
+    def _choose_cluster(self, answers: Answers, clusters: dict[str, int]) -> None:
+        greetings = {address: answer for address, answer in answers.items() if isinstance(answer, Greeting)}
         if len(set(clusters.values())) > 1:
-            found = ", ".join(f"{address} is of {cluster:x}" for address, cluster in clusters.items())
+            found = ", ".join(f"{host} is of {cluster:x}" for host, cluster in clusters.items())
             raise OtherClusterError(
                 f"the addresses belong to different clusters: {found}; mend them, or give cluster_id"
             )
-        if not clusters:
+        if not greetings:
             problems = [answer for answer in answers.values() if isinstance(answer, LarchError)]
             kinds = [type(problem) for problem in problems]
             kind = next((k for k in (UnauthenticatedError, NotAppliedError) if k in kinds), kinds[0])
             raise kind("; ".join(map(str, problems)))
         if self._cluster_id is None:
-            self._check_majority({address: a for address, a in answers.items() if isinstance(a, Greeting)})
-        self.preferred = next(address for address in self.addresses if address in clusters)
-        self._cluster_id = clusters[self.preferred]
+            self._check_majority(greetings)
+        self.preferred = next(address for address in self.addresses if address in greetings)
+        self._cluster_id = greetings[self.preferred].cluster_id
         self.surveyed = True
 
     def _check_majority(self, greetings: dict[Address, Greeting]) -> None:
@@ -197,6 +220,11 @@ class Nodes:
                 f"{', '.join(unknown)}, and none answers there; give cluster_id, or take those off the list"
             )
 
+    def note_unserved(self, address: Address | None, command: Command[Any]) -> None:
+        """Follows an attempt through a node that has not ended a command."""
+        if address == self.addresses[0]:
+            self._unserved_keys = [*command.keys, *command.line_keys][:HOME_CHECK_KEYS] or self._unserved_keys
+
     def consider_going_home(self) -> None:
         """Has a client that is away return, once its home serves. Restarts would otherwise sweep all clients together.
 
@@ -215,11 +243,13 @@ class Nodes:
         with contextlib.suppress(*FAILURES, LarchError):
             link, _ = await self._connect(home, MAX_PATIENCE, deadline)
             try:
-                await link.connection.exchange([HOME_CHECK], replies, MAX_PATIENCE, deadline)
+                checks = [[b"STOCK.STATUS", key, b"home"] for key in self._unserved_keys]
+                await link.connection.exchange(checks, replies, MAX_PATIENCE, deadline)
             finally:
                 link.connection.abort()
-            # A token with a prefix gets NOPERM. But then the node has just had a second node vouch for that token.
-            if not isinstance(replies[0], redis.ResponseError) or error_class(str(replies[0])) is ForbiddenError:
+            # A token with a prefix may get NOPERM. But then the node has just had a second node vouch for that token.
+            refusals = {error_class(str(reply)) for reply in replies if isinstance(reply, redis.ResponseError)}
+            if refusals.isdisjoint([NotAppliedError, UnauthenticatedError]):
                 self.preferred = home
 
     async def borrow(self, address: Address, patience: float, deadline: float) -> Link:
@@ -270,21 +300,24 @@ class Nodes:
                 link.connection.abort()
 
     async def _connect(
-        self, address: Address, patience: float, deadline: float, *sections: bytes
+        self, address: Address, patience: float, deadline: float, *sections: bytes, ips: list[str] | None = None
     ) -> tuple[Link, Greeting]:
+        """Connects to one of some IP addresses, or of all the host's. It passes over those of another cluster."""
         try:
-            link = await self._open(address, min(time.monotonic() + patience, deadline))
-            try:
-                return link, await self.greet(link, patience, deadline, *sections)
-            except BaseException:
-                link.connection.abort()
-                raise
+            ips = ips or await self._names.look_up(address.host, min(patience, deadline - time.monotonic()))
+            while True:
+                link = await self._open(address, ips, min(time.monotonic() + patience, deadline))
+                try:
+                    return link, await self.greet(link, patience, deadline, *sections)
+                except BaseException as failure:
+                    link.connection.abort()
+                    if not ips or not isinstance(failure, OtherClusterError):
+                        raise
         except FAILURES as failure:
             raise describe_failure(address, failure) from failure
 
-    async def _open(self, address: Address, deadline: float) -> Link:
-        """Connects to the first of a host's IP addresses that will have it. Each leaves half the time to the rest."""
-        ips = await self._names.look_up(address.host, deadline - time.monotonic())
+    async def _open(self, address: Address, ips: list[str], deadline: float) -> Link:
+        """Takes IP addresses from a list until one connects. Each leaves half the time to the rest."""
         while True:
             connection = self._runtime.connection(address, self._tls, self._token)
             ip = ips.pop()

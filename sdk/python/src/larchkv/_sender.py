@@ -94,6 +94,8 @@ class Sender:
             calls = [call for call in calls if not call.ended]
             if isinstance(problem, ClosedError):
                 break
+            for call in calls[:1]:
+                self._nodes.note_unserved(self._address, call.command)
             if not isinstance(problem, NotAppliedError):
                 # Without an address, it is the survey that has failed, which speaks for all of them.
                 unusable.update([self._address] if self._address else self._nodes.addresses)

@@ -1,0 +1,13 @@
+# The packages wrote to another cluster whose node shared a name with their own
+
+**Found by** an independent review of the clients, on real processes. It came with the shuffling of a name's addresses.
+
+**How it showed.** A name led to three nodes, and to one of another cluster. 47 and 63 of 400 writes were confirmed in the stranger. With `cluster_id`, calls failed where the stranger should have been passed over.
+
+**Cause.** The survey asked one host of each name, and took that for the name's word.
+
+**Fix.** It asks every host, and refuses if any two are of different clusters. A connection that meets another cluster goes on to the name's next address.
+
+**What stays.** A stranger is believed if it is the only host of its name to answer within half a second.
+
+**Tests.** `test_a_stranger_among_the_addresses_of_a_name_gets_no_command`, and its like in JavaScript.
