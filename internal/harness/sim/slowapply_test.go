@@ -175,6 +175,22 @@ func TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne(t *testing.T) {
 	w.requireCaughtUp()
 }
 
+func TestANodeThatRestartsWithItsBacklogInItsLogTakesShortcuts(t *testing.T) {
+	t.Parallel()
+	const period, away = 100 * time.Millisecond, 3 * time.Minute
+	w := newSlowFollower(t, 64<<20, 2*period)
+	w.slow.Kill()
+	w.writeFor(period, away)
+	w.loseSnapshots()
+	w.slow.Start()
+	w.writeFor(period, 5*time.Second)
+	w.Net.Lose = nil
+	if took := w.returnAfter(period, time.Second); took > time.Minute {
+		t.Errorf("it was ready in %v", took)
+	}
+	w.requireCaughtUp()
+}
+
 func TestAShortReplayTakesNoShortcut(t *testing.T) {
 	t.Parallel()
 	const period = 100 * time.Millisecond

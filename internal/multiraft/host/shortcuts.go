@@ -77,7 +77,9 @@ func (c *shortcuts) review() {
 		}
 		c.replays[g] = start
 		benefit := float64(s.UnappliedBytes) * copyCheapness / float64(max(s.DiskBytes, 1))
-		if s.MaySkip && start.outlasts(h.cfg.LongReplay, &s, now) && benefit > 1 {
+		published := g.Published()
+		changesAhead := published != nil && published.Epoch > s.Range.Epoch // which no shortcut may skip
+		if !changesAhead && start.outlasts(h.cfg.LongReplay, &s, now) && benefit > 1 {
 			candidates = append(candidates, candidate{g, s.DiskBytes, benefit})
 		}
 	}
@@ -114,7 +116,7 @@ func (g *group) takeShortcut(st *statedb.Staging, done func()) bool {
 	if g.phase != running || g.id == keyspace.DirectoryRange {
 		return false
 	}
-	w := g.replica.Skip(st.Meta.Applied)
+	w := g.replica.Skip(st.Meta.Applied, st.Meta.Range.Epoch)
 	if w == nil {
 		return false
 	}

@@ -19,12 +19,6 @@ func (r *Replica) askLeader(kind Kind) {
 	}
 }
 
-// maySkip reports whether the committed entries have no effect but on the state: none changes the descriptor, and no
-// caller here waits for one.
-func (r *Replica) maySkip() bool {
-	return r.leadership == nil && !r.proposer.hasProposals() && r.applied.Index >= r.lastDescriptorChange
-}
-
 // AskForShortcut asks the leader for a snapshot, with which to Skip.
 func (r *Replica) AskForShortcut() { r.askLeader(ShortcutWanted) }
 
@@ -37,12 +31,17 @@ func (r *Replica) NoteCommitted(id raftlog.EntryID) {
 	}
 }
 
-// Skip passes over the committed entries up to one, for a host that has the state which they lead to. It returns nil if
-// that is not possible. Otherwise the host must put that state in place behind the Works that it has, and then hand back
-// this one, which has no entries. It weighs so much that no other is dispatched until then.
-func (r *Replica) Skip(to raftlog.EntryID) *Work {
+// Skip passes over the committed entries up to one, for a host that has the state which they lead to, with its epoch.
+// The host must put that state in place behind the Works that it has, and then hand back this one, which has no
+// entries. It weighs so much that no other is dispatched until then.
+//
+// Skip returns nil if the entries have effects beyond the state: if a caller here waits for one, or if one changes the
+// descriptor, which always raises the epoch. A skipped checksum only goes unanswered, as it does after any snapshot.
+func (r *Replica) Skip(to raftlog.EntryID, epoch uint64) *Work {
 	d := &r.dispatcher
-	if !r.maySkip() || to.Index <= d.last || to.Index > r.log.Commit || !r.logHas(to) {
+	isInBacklog := d.last < to.Index && to.Index <= r.log.Commit && r.logHas(to)
+	onlyChangesState := epoch == r.desc.Epoch && r.leadership == nil && !r.proposer.hasProposals()
+	if !isInBacklog || !onlyChangesState {
 		return nil
 	}
 	w := &Work{Weight: r.ApplyBytes}

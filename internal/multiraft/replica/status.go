@@ -23,7 +23,6 @@ type Status struct {
 	Waiting    []keyspace.NodeID
 	Recovering bool       // it is waiting, or has not yet caught up since
 	Amnesiac   bool       // it is recovering, and is known to have lost something
-	MaySkip    bool       // it could take a snapshot in place of its backlog; see Replica.Skip
 	Followers  []Follower // on a leader
 }
 
@@ -45,7 +44,7 @@ func (r *Replica) Status() Status {
 		Range: r.desc, Replica: r.self, Term: r.log.Term, Leader: r.nodeOf(r.leader),
 		Truncated: r.log.Base().Index, Durable: r.trimmer.durable, Applied: r.applied.Index, Committed: r.log.Commit,
 		Last: r.log.Last().Index, LastTerm: r.log.Last().Term, Recovering: r.log.Recovery != raftlog.Normal,
-		Waiting: r.recovery.waitingFor(), Amnesiac: r.log.Recovery == raftlog.Amnesiac, MaySkip: r.maySkip(),
+		Waiting: r.recovery.waitingFor(), Amnesiac: r.log.Recovery == raftlog.Amnesiac,
 	}
 	l := r.leadership
 	if l == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -187,4 +188,54 @@ func TestALongMoveGetsAheadOfOtherChores(t *testing.T) {
 		t.Errorf("after %d chunks: %q", f.chunks, f.events)
 	}
 	f.arrivesWhole()
+}
+
+func TestAVoterIsSentFewLargeSnapshotsAtOnceAndNoSmallOneWaitsForThem(t *testing.T) {
+	const large = 5
+	f := newFixture(t, 1)
+	f.captureDelay, f.size.Bytes = time.Second, LargeBytes
+	for range large {
+		f.send()
+	}
+	f.size.Bytes = 0
+	f.send()
+	f.Run(f.captureDelay / 2)
+	if got := f.count("capture"); got != maxLargeForVoters+1 {
+		t.Errorf("%d states have been captured", got)
+	}
+	if f.finish(); f.count("installed") != large+1 {
+		t.Errorf("got %q", f.events)
+	}
+}
+
+func TestASnapshotEndsOnceTheLogHasOvertakenIt(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applied = f.meta.Applied.Index
+	f.send()
+	f.expect("reserve", "capture", "cancel", "failed")
+}
+
+// Each turn waits for a follower that is replaying.
+func TestATurnCarriesManyChunks(t *testing.T) {
+	f := newLargeFixture(t, 1<<30)
+	yields, receivers := 0, &f.to.receivers
+	for i := range receivers {
+		receivers[i].cfg.Runtime = crowded{receivers[i].cfg.Runtime, f, &yields}
+	}
+	f.send()
+	if f.expect("reserve", "capture", "install", "installed"); yields > f.chunks/4 {
+		t.Errorf("%d chunks took %d turns", f.chunks, yields)
+	}
+}
+
+// crowded is a Runtime on which yielding takes 5 ms.
+type crowded struct {
+	sched.Runtime
+	fixture *fixture
+	yields  *int
+}
+
+func (c crowded) Yield() {
+	*c.yields++
+	c.fixture.Sleep(5 * time.Millisecond)
 }

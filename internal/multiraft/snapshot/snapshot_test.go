@@ -34,6 +34,8 @@ type fixture struct {
 	copies       func(kind) int // how many times the network delivers a message
 	captureDelay time.Duration
 	refusal      *Outcome
+	size         Size          // that is offered
+	applied      uint64        // by the receiver
 	hasLeft      bool          // the receiver is no member any more
 	chunkTime    time.Duration // for which each chunk occupies the link
 	distance     time.Duration // the delay of every message; if it is set, they keep their order
@@ -144,7 +146,7 @@ func (f *fixture) note(format string, args ...any) {
 	f.events = append(f.events, fmt.Sprintf(format, args...))
 }
 
-func (*fixture) HasApplied(uint64) bool { return false }
+func (f *fixture) HasApplied(index uint64) bool { return f.applied >= index }
 
 // Reserve implements Receiver, and the fixture is also the Reservation.
 func (f *fixture) Reserve(*keyspace.Descriptor, keyspace.ReplicaID, Size) (Reservation, Outcome) {
@@ -168,7 +170,7 @@ func (f *fixture) Install(st *statedb.Staging, done func(Outcome)) {
 // send offers the range under its present descriptor. What is captured is f.meta as it is by then.
 func (f *fixture) send() {
 	f.from.Send(Transfer{
-		Range: f.meta.Range, To: f.meta.Range.Members[1], IsNeedless: func() bool { return f.hasLeft },
+		Range: f.meta.Range, To: f.meta.Range.Members[1], Size: f.size, IsNeedless: func() bool { return f.hasLeft },
 		Capture: func(use func(*statedb.View)) {
 			f.note("capture")
 			f.After(f.captureDelay, func() { use(f.from.store.Range(keyspace.FirstRange).View(&f.meta)) })
