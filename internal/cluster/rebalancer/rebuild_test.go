@@ -1,6 +1,7 @@
 package rebalancer_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -42,4 +43,32 @@ func TestABriefPartitionDoesNotRestartARebuild(t *testing.T) {
 	if voter, _ := f.RangeOf(key(0)).On(m.ID); voter.Replica != learner.Replica {
 		t.Errorf("the rebuild began as %+v, and ended as %+v", learner, voter)
 	}
+}
+
+// Callers would leave the node only its floor of chores for the snapshots.
+func TestANodeIsGivenNothingToLeadWhileItCatchesUpBySnapshot(t *testing.T) {
+	f := newFleet(t, 3, 1, func(cfg *cluster.Config) {
+		cfg.Rebalancer.ReplaceAfter, cfg.Host.FollowerPatience, cfg.Host.TrimEntries = time.Hour, time.Second, 10
+		cfg.Host.ChoreBytesPerSec, cfg.Host.SnapshotChunkBytes = 1<<10, 1<<10
+		cfg.Host.SavePeriod, cfg.Host.FlushPeriod = time.Second, time.Second
+	})
+	f.split(12)
+	f.within(time.Minute, f.even())
+	away, noise, value := f.Machine(3), rand.NewChaCha8([32]byte{}), make([]byte, 4<<10)
+	away.Kill()
+	f.Run(5 * time.Second)
+	for i := range 50 {
+		_, _ = noise.Read(value)
+		f.do(fmt.Sprint(key(0), i), command.Command{Op: command.Set, Value: string(value)})
+	}
+	f.Run(10 * time.Second)
+	away.Start()
+	f.Require("a snapshot", 5*time.Second, func() bool {
+		return away.Member() != nil && away.Member().Host.Stats().SnapshotsIn > 0
+	})
+	f.Run(12 * time.Second)
+	if stats := away.Member().Host.Stats(); stats.SnapshotsIn == 0 || stats.Leaders > 0 {
+		t.Errorf("it receives %d snapshots, and leads %d ranges", stats.SnapshotsIn, stats.Leaders)
+	}
+	f.within(5*time.Minute, f.even())
 }
