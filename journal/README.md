@@ -148,6 +148,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [With a range for each store, backups and rebuilds are faster, and imports are up to a fifth slower](bulk-work-in-large-ranges.md) | We tried a wider fan-in for rows that nobody looks up. Every load looks one up. |
 | [A long `STOCK.MGET` first tries all its keys at once, without flights](glancing-at-many-keys.md) | Each key had counted as a command, so we did not see that rounds were slowing the callers. |
 | [A snapshot carries a range's files as they are](snapshots-by-files.md) | We had feared that it would take two mechanisms. |
+| [A long replay races a snapshot](shortcuts.md) | We had concluded that snapshots were no quicker. They were only waiting. |
 
 ## Overload and memory
 

@@ -783,3 +783,10 @@ The review did not read the deleted tests of the Go client's former cart API, th
 
 `recover-sells-once`, `recover-mends-after-a-recount` and `recover-completes-a-sale` sent a command within 20 ms of the mend's start, and what the mend reported flipped with any change of the random draws.
 They now use `delay-mend`, so the command comes first, as their comments say. The first therefore reports a line of 0 where it had 3, and the second shows its stock-take's `TRYAGAIN`. All counts are as before.
+
+## With shortcuts
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestAFollowerStopsTakingEntriesThatItCannotApply` and `TestAFollowerThatItsRangeNeedsTakesEntriesThatItCannotApply` | Their network loses snapshots. The assertions are the same. | [A shortcut](shortcuts.md) would keep the log from ever growing so large. |
+| `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne` | It is no longer expected to fail, and also compares the replicas. | [The bug is mended](bugs/catching-up-outlasts-a-minute.md) at its size. |

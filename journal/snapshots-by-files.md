@@ -61,5 +61,5 @@ On 23 real machines under traffic, a node with 11 GB took 203 s to rebuild, of w
 By arithmetic, bytes are the limit. A node that has callers receives 128 MiB a second for a repair, and a fresh copy of 900 million rows is 7.3 GiB. An hour's history and a day's ids are several times that.
 A copy that left out the history until the range was safe again would be the next gain.
 
-**Not built: a snapshot in place of a long replay.** A node at 60% of the held rate applies its backlog about twice as fast as it gathered. The log's 2 GiB last for minutes,
+**Not built then, but [later](shortcuts.md): a snapshot in place of a long replay.** A node at 60% of the held rate applies its backlog about twice as fast as it gathered. The log's 2 GiB last for minutes,
 so files would be quicker for a young store. With an hour's history we reckon the two about equal.

@@ -696,6 +696,8 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [Two slow followers stalled their range, and one slow range swelled the log](slow-followers-stall-or-swell.md)
+- [A node that left just after a burst of writes needed snapshots](short-absence-takes-snapshots.md)
 - [A follower's kept batch overwrote counts that had been read afresh](kept-batch-overwrites-fresh-counts.md)
 - [Ending an order with hundreds of part sales took a node beyond `--memory`](long-order-overruns-memory.md)
 - [Ranges forgot carts before a late recovery, if a lost node was back on an old folder](old-folder-lets-ticks-run.md)

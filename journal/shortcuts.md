@@ -1,0 +1,70 @@
+# A long replay races a snapshot, and a turn carries a millisecond of chunks
+
+## The problem
+
+A node that has been away must be current within 60 s. At full size and 18,000 carts a second, [it took 79 s after 180 s away](faults-at-full-size.md#catching-up), by replaying.
+Snapshots took 80 s, so we had concluded that no choice between the two could help. That was wrong: the snapshots were slow only because they waited.
+
+## The limit
+
+These are from profiles of the returning node, at a quarter of the size (see [the method](#method)).
+
+| | Cost | At full size |
+|---|---|---|
+| Replaying | About 150 ns of CPU for a byte of the log, with its compactions. Half is executing, and a third is look-ups. | 180 s are 1.4 GiB, or 56 s of four cores before any new write. 15 minutes are 280 s. |
+| Copying files | 0.65 ns a byte in the receiver's workers, and 0.2 to 0.4 in the sender's, without the network's | 13 GB are 2 s of four cores, 11 s of a link of 10 Gbit/s, and 37 s of a disk that syncs 350 MB a second |
+
+So no faster replay could keep the promise after 15 minutes, and a copy can, wherever the link and the disk carry a node's state in a minute.
+
+## Where the time went
+
+| What we saw | Cause | Cure |
+|---|---|---|
+| A follower that the log reached was never sent a snapshot. | No rule chose. | Shortcuts, below |
+| Beside a replay, snapshots arrived at 65 MB a second, on 5% of the core. | Each chunk of 128 KiB began by yielding, and then waited out the replay's turn of 2 ms. The chunk's own work is 0.08 ms. | A turn carries a millisecond of chunks. |
+| A busy node copied at most 128 MiB a second, for its first 15 s or for a whole rebuild. | The floor of bytes | It is four times as high for a catch-up or a repair. |
+| All snapshots were captured at once, and so arrived together, as old as the whole copy had taken. | 32 went at a time. | Two large ones go at a time from each sender. |
+| The node led six ranges after 10 s, and its snapshots slowed to half. | Without a backlog it seemed current, and callers left it its floor. That was charged by the clock, waits for the disk included. | It takes no leadership while a voter's snapshot arrives. A file's chunk is charged 1 ns a byte. |
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A faster replay | Not built. It would have to be five times as fast. |
+| The leader sends a snapshot in place of the log, when the log is long beside the state | Not built. It must guess the link's speed, and on a narrow one the range has two copies for longer. It does nothing for a follower that is merely slow. |
+| Send only the runs that are newer than the replica's state | Not built. Each replica merges its own files, so runs would have to record their indexes, and any merge across the replica's index spoils that. It remains the only cure for a state that takes over a minute to copy. |
+| **The follower takes the log, replays it, and asks for snapshots meanwhile** | **Chosen.** The two use different resources, and whichever is quicker wins, so nothing has to know the link. |
+
+A follower asks if its backlog needs 10 s more at its pace so far, and its state is at most 64 times as large. That is half of the measured ratio of costs. It asks first for the ranges that skip most for their size, four large ones at a time.
+The quiet ranges meanwhile finish by replaying. We tried no other time or count.
+
+**A shortcut does not [restart the replica](snapshot-is-a-restart.md).** A restart drains the apply queue and flushes, which stopped a simulated range for 947 ms when it needed that follower.
+But the log has every entry that a shortcut covers, so the new state is only what applying them would have made. It goes through the apply queue as one Work, and nothing else is dispatched until that is back.
+It skips no change of the descriptor. We first judged that by the last entry that may be one, but after a restart any may. Equal epochs prove it.
+
+## Method
+
+Three nodes had one core and 1 GiB each, with 225 million rows and 4,500 carts a second: a quarter of the full size. The log's budget and the chores' bytes were a quarter too. **The disk and the link were not scaled,**
+and other work shared the 32-core EPYC VM and its disk. All runs used one cluster, whose state grew from 2.4 to 4 GB a node. Each figure is one run, and no answer was wrong.
+
+```sh
+shop="bin/larch bench --local --cores 1 --memory 1GiB --dir shop --ledger shop.ledger --profile larchmont --keys 225000000
+  --node-flag=--tune=log-bytes=536870912 --node-flag=--tune=chore-bytes-per-sec=67108864"
+$shop --load-only
+$shop --reuse --rate 4500 --warmup 8s --duration 280s --fault-for 180s --fault kill
+```
+
+| Build | Event | Ready after, s | The usual second's p99 while the node was away, and afterwards, ms |
+|---|---|--:|--:|
+| Before | 180 s away | 87 | 32; 34 |
+| Shortcuts, and four times the bytes | The same | Over 62 | 32; 28 |
+| With long turns too | The same | 28 | 28; 28 |
+| The same | 30 s away, with `--tune follower-patience=5s`, so all by snapshots | 26 | 22; 20 |
+| With all the cures | A rebuild of 3.7 GB | 42 | 32 meanwhile; 24 |
+
+## What stands in the way
+
+The time is now the state's size over the speed of the link and the disk, whatever the absence. These trials kept five minutes of history, and under an hour's names.
+By arithmetic, a node at this rate with an hour's history and a day's names has about 60 GB, and needs 1 GB a second for a minute. A link of 1 Gbit/s carries 7 GB in that time, so there a long absence still breaks the promise.
+
+With thousands of busy ranges, the apply queues fill before any range has a backlog of 1 MiB. The rest then waits at the leaders, and no shortcut is asked for. We did not run that case.
