@@ -90,22 +90,28 @@ func Run(via command.Submitter, request Request, done func(Findings, error)) {
 func Mend(via command.Submitter, differences []Difference, done func(error)) {
 	differences = slices.DeleteFunc(slices.Clone(differences), func(d Difference) bool { return d.Ahead })
 	failures := make([]error, len(differences))
-	var open atomic.Int64
-	open.Store(int64(len(differences)) + 1)
-	ended := func() {
-		if open.Add(-1) == 0 {
+	var begun, open atomic.Int64
+	open.Store(linesAtOnce)
+	var mendNext func()
+	mendNext = func() {
+		i := int(begun.Add(1)) - 1
+		if i < len(differences) {
+			p := &page{via: via, done: func(_ Findings, err error) {
+				failures[i] = err
+				mendNext()
+			}}
+			p.listSales(differences[i], "", nil)
+		} else if open.Add(-1) == 0 {
 			done(cmp.Or(failures...))
 		}
 	}
-	for i, d := range differences {
-		p := &page{via: via, done: func(_ Findings, err error) {
-			failures[i] = err
-			ended()
-		}}
-		p.listSales(d, "", nil)
+	for range linesAtOnce {
+		mendNext()
 	}
-	ended()
 }
+
+// linesAtOnce bounds a Mend's memory, since each line has all the part sales of its cart on its key.
+const linesAtOnce = 256
 
 // listSales adds to some sales of a line those from a place among its cart's receipts on, and then mends it.
 func (p *page) listSales(d Difference, from string, sales []command.Item) {

@@ -23,7 +23,7 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 	bounds.Lower = []byte(max(string(bounds.Lower), c.Value))
 	var malformed error
 	pairs, bytes := 0, 0
-	since := command.LogicalTime(c.N)
+	since, isOfOneCart := command.LogicalTime(c.N), c.Expect != ""
 	visit := func(name, value []byte) bool {
 		if pairs++; pairs > maxPairs || bytes >= fullBytes {
 			key, _ := statedb.SplitName(name)
@@ -39,10 +39,13 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 		for i := before; i < len(result.Items); i++ {
 			bytes += result.Items[i].Size()
 		}
+		if isOfOneCart { // whose items are a small part of what it reads
+			bytes += len(value)
+		}
 		return malformed == nil
 	}
 	var err error
-	switch isOfOneCart := c.Expect != ""; {
+	switch {
 	case since == 0:
 		err = m.trees.Scan(statedb.Carts, bounds, visit)
 	case isOfOneCart:
@@ -126,7 +129,7 @@ func (m *Machine) appendSales(items []command.Item, name, value []byte, c *comma
 	_, encoded := dedup.Split(value)
 	switch {
 	case statedb.IsSaleName(name):
-		receipt := wire.ReadString(string(encoded))
+		receipt := wire.Read(encoded)
 		receipt.Fixed() // the digest
 		return carts.ListPartSale(items, key, c.Expect, &receipt)
 	case statedb.IsCartName(name) && !isOfAllCarts:

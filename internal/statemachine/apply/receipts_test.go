@@ -157,6 +157,31 @@ func TestALongOrderOutlastsItsReceiptsHoweverLateTheyAreDated(t *testing.T) {
 	n.expectReplayToAgree()
 }
 
+func TestTheMendListsOneKeysSalesOfALongOrderInPagesOfBoundedWork(t *testing.T) {
+	const lots, receiptBytes = 40, 64_000
+	n := newNode(t, 1<<20).switchedTo(formats.V12)
+	key := n.longOrder(lots)[0].(string)
+	list := command.Command{Op: command.CartList, Expect: key, End: "order\x00", N: 1, M: carts.MaxListBytes}
+	sales := map[int64]bool{}
+	for {
+		page := n.send(n.request("order", list)).Results[0]
+		if len(page.Items)*receiptBytes > carts.MaxListBytes {
+			t.Fatalf("one page has read %d receipts", len(page.Items))
+		}
+		for _, sale := range page.Items {
+			sales[sale.M] = true
+		}
+		next, err := carts.DecodeCursor(page.Value)
+		if !page.More || err != nil || next.Key != "order" {
+			break
+		}
+		list.Value = next.Name
+	}
+	if len(sales) != lots {
+		t.Errorf("%d sales are listed", len(sales))
+	}
+}
+
 func TestACopyOfAReserveGetsItsAnswerAfterAnotherTabHasGoneOn(t *testing.T) {
 	for quantity, want := range map[int]string{1: "0", 101: "INSUFFICIENT"} {
 		n := stocked(t, "k").switchedToFormat10()

@@ -2,6 +2,7 @@ package carts
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -195,18 +196,20 @@ func (r *Record) AppendPartSale(b []byte) []byte {
 }
 
 // ListPartSale appends the items of a CartList, whose Expect is ofKey, for what AppendPartSale wrote.
-// A receipt of format 9 has none.
+// A receipt of format 9 has none. The items share no memory with the receipt, of which one key's are a small part.
 func ListPartSale(items []command.Item, cart, ofKey string, in *wire.Reader) ([]command.Item, error) {
 	for in.More() && in.Err() == nil {
 		key, encoded := in.Text(), in.Text()
-		write, err := DecodeWrite(encoded)
-		switch {
+		if ofKey != "" && ofKey != key {
+			continue
+		}
+		switch write, err := DecodeWrite(encoded); {
 		case err != nil:
 			return items, err
 		case ofKey == "":
-			items = append(items, command.Item{Key: key, Value: cart, M: int64(write.SoldAt)})
-		case ofKey == key:
-			items = append(items, command.Item{Key: key, Value: encoded, M: int64(write.SoldAt)})
+			items = append(items, command.Item{Key: strings.Clone(key), Value: cart, M: int64(write.SoldAt)})
+		default:
+			items = append(items, command.Item{Key: ofKey, Value: strings.Clone(encoded), M: int64(write.SoldAt)})
 		}
 	}
 	return items, in.Err()

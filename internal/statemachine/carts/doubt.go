@@ -126,7 +126,8 @@ func (r *Record) showsLoss(n *Note) bool {
 
 // Lose ends a cart as Lost, without asking its keys. The cart is open, or else has been forgotten.
 func (r *Record) Lose(d Doubt, at Moment) {
-	r.Doubt, r.Lost, r.MayLackVersion = d, true, true
+	r.Doubt, r.Lost = d, true
+	r.MayLackVersion = r.MayLackVersion || at.Format >= formats.V12
 	r.lose(at)
 }
 
