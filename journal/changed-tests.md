@@ -787,3 +787,15 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | `TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed` | It is now `…IsFoundOnceAndSettledOnce`, and bounds what the surveys find, in place of how many they are. | A survey no longer reads the whole range, so many small ones cost no more than a few. |
 | `TestAHoldFromBeforeTheUpgradeIsAttendedTo` | It takes the count of short keys from the machine. The assertion is the same. | A survey no longer counts. |
 | `tendWhileDue` | Its survey's limit is 100, where it was 10. | With a limit under 16, any page that is long overdue is left to the survey of the backlog. |
+
+## Scenarios that raced the mend
+
+`recover-sells-once`, `recover-mends-after-a-recount` and `recover-completes-a-sale` sent a command within 20 ms of the mend's start, and what the mend reported flipped with any change of the random draws.
+They now use `delay-mend`, so the command comes first, as their comments say. The first therefore reports a line of 0 where it had 3, and the second shows its stock-take's `TRYAGAIN`. All counts are as before.
+
+## With shortcuts
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestAFollowerStopsTakingEntriesThatItCannotApply` and `TestAFollowerThatItsRangeNeedsTakesEntriesThatItCannotApply` | Their network loses snapshots. The assertions are the same. | [A shortcut](shortcuts.md) would keep the log from ever growing so large. |
+| `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne` | It is no longer expected to fail, and also compares the replicas. | [The bug is mended](bugs/catching-up-outlasts-a-minute.md) at its size. |

@@ -43,7 +43,7 @@ A time in the replicated state, up to which everything has been expired, would s
 
 The gauge of open carts came from the surveys. Every replica now keeps it as it applies entries, from one count when it first leads. That count reads all the carts, one range at a time, and yields likewise.
 
-**What we got wrong.** We first let a full survey simply stop at a name. In a run without tags, a minute's carts then came in the order of their names, and with a small docket some were 22 s late. A full survey now shortens its stretch of time.
+**What we got wrong.** We first let a full survey simply stop at a name. In a run without tags, a minute's carts then came in the order of their names, and in a test with a tiny docket some were 22 s late. A full survey now shortens its stretch of time.
 And the first survey of a stretch noted what was due later only among the names that it had passed. The others could go to a file meanwhile, and be missed for good.
 
 ## Measured
