@@ -104,7 +104,7 @@ func (s *shop) sendSome() {
 	for range s.random.IntN(150) {
 		store := s.random.IntN(2)
 		cart := s.keyOf(store, "cart", 600)
-		ttl := time.Duration(1+s.random.IntN(40))*time.Duration(1+s.random.IntN(3))*time.Second
+		ttl := time.Duration(1+s.random.IntN(40)) * time.Duration(1+s.random.IntN(3)) * time.Second
 		switch s.versions++; s.random.IntN(10) {
 		case 0:
 			s.send(s.request(cart, command.Command{Op: command.CartRelease}))
