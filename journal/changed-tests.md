@@ -785,6 +785,7 @@ The review did not read the deleted tests of the Go client's former cart API, th
 |---|---|---|
 | The range that the tests in `cartdriver/docket_test.go` survey | It heeds a survey's beginning and its limit, as a real one does. | [Surveys go on from one another](indexes-of-carts.md). |
 | `TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed` | It is now `…IsFoundOnceAndSettledOnce`, and bounds what the surveys find, in place of how many they are. | A survey no longer reads the whole range, so many small ones cost no more than a few. |
+| `TestDocketsThatAreCutToShareMemoryLoseNoExpiry` | Its keys are due after 1.5 s, where it was 5. | A new leader first looks 3 s ahead, so the docket that was to be cut stayed empty. A mutant showed that. |
 | `TestAHoldFromBeforeTheUpgradeIsAttendedTo` | It takes the count of short keys from the machine. The assertion is the same. | A survey no longer counts. |
 | `tendWhileDue` | Its survey's limit is 100, where it was 10. | With a limit under 16, any page that is long overdue is left to the survey of the backlog. |
 

@@ -231,8 +231,7 @@ func TestDocketsThatAreCutToShareMemoryLoseNoExpiry(t *testing.T) {
 	rt, r := w.Spawn(0), new(listedKeys)
 	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: maxBytes, RoundTrip: near})
 	for i := range 200 { // all fit at first
-		subject := carts.Subject{Key: fmt.Sprint(i), Row: true}
-		r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Time: at(rt.Now() + 5*time.Second)})
+		r.waiting = append(r.waiting, keyDueAt(fmt.Sprint(i), rt.Now()+firstLookahead/2))
 	}
 	r.driver.Lead(1, r.survey)
 	for i := range keyspace.RangeID(crowds) {
