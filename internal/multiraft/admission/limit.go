@@ -103,7 +103,7 @@ func (s *standingWait) follow(wait, elapsed time.Duration) time.Duration {
 type limit struct {
 	calls, backlogMillis atomic.Int64 // the bounds in force
 	refusingUntil        atomic.Int64 // staysInForce after the last refusal
-	overloadedUntil      atomic.Int64 // staysInForce after refusals had last gone on for responseTime
+	overloadedUntil      atomic.Int64 // see followRefusals
 	credit               atomic.Int64 // admitted calls that have yet to pay for a favour; see callsPerFavour
 	underWay             atomic.Int64 // when a quota was last opened, or notOpened if none was since the last sample
 	admitted, refused    atomic.Int64 // since the last sample
@@ -137,7 +137,9 @@ func (l *limit) followRefusals(now, elapsed time.Duration, refused int64) {
 	if refused == 0 {
 		return
 	}
-	if l.calmFor = 0; l.refusedFor >= responseTime {
+	// Routers' throttles break the run, by holding back the excess. The tightest bounds show that it is still there.
+	isStillOverloaded := l.overloaded(now) && l.share == leastShare
+	if l.calmFor = 0; l.refusedFor >= responseTime || isStillOverloaded {
 		l.overloadedUntil.Store(int64(now + staysInForce))
 	}
 }

@@ -42,3 +42,20 @@ func TestCallsThatKeepExpiringUnreadAreAnOverloadAndOneBurstOfThemIsNot(t *testi
 		t.Errorf("the bounds have shrunk only to %.2f", share)
 	}
 }
+
+func TestBurstsOfRefusalsProlongAnOverloadOnlyWhileItsBoundsAreTightest(t *testing.T) {
+	for share, want := range map[float64]bool{leastShare: true, 2 * leastShare: false} {
+		l, now := limit{share: share}, time.Duration(0)
+		l.overloadedUntil.Store(int64(staysInForce))
+		for range 10 {
+			for range 3 * linger / samplePeriod {
+				now += samplePeriod
+				l.followRefusals(now, samplePeriod, 0)
+			}
+			l.followRefusals(now, samplePeriod, 1)
+		}
+		if l.overloaded(now) != want {
+			t.Errorf("with %.2f of its bounds, that it is overloaded is %v", share, !want)
+		}
+	}
+}
