@@ -122,7 +122,7 @@ func (d *detector) judgeSelf(now time.Duration, links []*link, isSuspect bool) F
 	}
 	lateSyncsMatter := isSuspect || now > d.syncedAt+slowSyncGrace || d.self.readTime() > d.SlowAfter/2
 	switch {
-	case d.pausesLikeOthers(links) && heard.most(func(v verdict) bool { return v.answers > 0 }):
+	case d.pausesLikeOthers(now, links) && heard.most(func(v verdict) bool { return v.answers > 0 }):
 		return Finding{}
 	case late && starved:
 		return Finding{Impaired: health.CPU}
