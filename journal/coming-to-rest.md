@@ -67,3 +67,6 @@ has a price: replicas end up within 10% of the mean, where they were within 5%.
 When 27 clients read through all keys, each range was hot for a moment on both sides of a key, and 20,032 ranges became
 24,575. One key must now divide every sample for 1.25 s. In the simulator, ten readers that made 25 ranges of 8 now split
 none, and a range that stays hot is split and published after 4.7 s, where it was 3.1. A slower sweep still splits.
+
+That sweep still split a range with 3 seeds of 150. It was all but past the key, and the last sample had 22 to 27% of its 50 keys below it by chance, where 20% is asked for.
+A longer trial would delay every sale. So only a trial whose samples differ by over a fifth goes on, for up to twice as long.

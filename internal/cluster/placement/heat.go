@@ -56,6 +56,16 @@ func Divides(span keyspace.Span, key string, sample []string) bool {
 	return len(keys) >= leastSample && left >= leastSide && left <= 1-leastSide
 }
 
+// Drifts reports whether the part of the traffic that lies below a key differs much between some samples.
+func Drifts(span keyspace.Span, key string, samples [][]string) bool {
+	least, most := 1.0, 0.0
+	for _, sample := range samples {
+		left := below(key, within(span, sample))
+		least, most = min(least, left), max(most, left)
+	}
+	return most-least > maxDrift
+}
+
 // Piece is the keys from Start to the next Piece, and their part of a range's traffic.
 type Piece struct {
 	Start string
@@ -72,12 +82,12 @@ func (b *Balancer) Pieces(rate, least float64) int {
 func Cut(span keyspace.Span, samples [][]string, middle string, n int) []Piece {
 	keys := within(span, slices.Concat(samples...))
 	slices.Sort(keys)
-	first, last := within(span, samples[0]), within(span, samples[len(samples)-1])
+	ends := [][]string{samples[0], samples[len(samples)-1]}
 	var cuts []string
 	for i := 1; i < n; i++ {
 		cuts = append(cuts, cutNear(keys, float64(i)/float64(n), 2*keyspace.HalvingTolerance/float64(n)))
 	}
-	drifts := func(key string) bool { return math.Abs(below(key, first)-below(key, last)) > maxDrift }
+	drifts := func(key string) bool { return Drifts(span, key, ends) }
 	cuts = slices.Compact(slices.Sorted(slices.Values(cuts)))
 	if len(cuts) < 2 || slices.ContainsFunc(cuts, drifts) {
 		cuts = []string{middle}

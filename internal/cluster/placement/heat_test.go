@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -80,5 +81,18 @@ func TestOnlySteadyTrafficIsCutIntoManyPieces(t *testing.T) {
 		if len(pieces) < c.least || len(pieces) > c.most || math.Abs(sum-1) > 1e-9 {
 			t.Errorf("%s: %v", name, pieces)
 		}
+	}
+}
+
+func TestTrafficThatIsPassingAKeyDrifts(t *testing.T) {
+	drifts := func(percentsBelow ...int) bool {
+		var samples [][]string
+		for _, n := range percentsBelow {
+			samples = append(samples, append(slices.Repeat([]string{"a"}, n), slices.Repeat([]string{"z"}, 100-n)...))
+		}
+		return Drifts(keyspace.Span{}, "m", samples)
+	}
+	if sweep, steady := drifts(45, 61, 44, 27), drifts(25, 35, 22, 30); !sweep || steady {
+		t.Errorf("that a sweep drifts is %v, and that steady traffic does is %v", sweep, steady)
 	}
 }

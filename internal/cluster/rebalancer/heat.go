@@ -14,7 +14,8 @@ const (
 	// A sample of a hot range's keys takes at least this long, and has at least this many.
 	sampleTime = 300 * time.Millisecond
 	sampleKeys = 32
-	// trialTime is for how long one key must divide a hot range's traffic. A sweep has passed by then.
+	// trialTime is for how long one key must divide a hot range's traffic. A sweep has passed by then,
+	// or is seen to be passing, and the trial then takes up to twice as long.
 	trialTime = 1250 * time.Millisecond
 	// trialPeriod replaces roundPeriod meanwhile, so that the trial ends on time.
 	trialPeriod = trialTime / 4
@@ -177,6 +178,7 @@ func (p *splitter) try(w *ledRange) {
 		t.futile = t.keyAt != 0
 		t.key, t.keyAt, t.confirming = placement.Halve(w.Span, t.sample), now, [][]string{t.sample}
 	case now-t.keyAt < trialTime:
+	case now-t.keyAt < 2*trialTime && placement.Drifts(w.Span, t.key, t.confirming): // a sweep may be about to pass it
 	case !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.sure(), p.cfg.SplitRate):
 		rate := w.meter.sure()
 		pieces := p.balancer.Pieces(rate, p.cfg.SplitRate)
