@@ -1,13 +1,11 @@
 package router_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/routing/router"
 )
 
@@ -91,9 +89,7 @@ func TestAFrozenLeaderIsLeftAsSoonThoughItsLinkCrawls(t *testing.T) {
 		o.want(t, command.Done)
 		return w.now
 	}
-	var shown error
 	if still, crawling := answeredAt(), answeredAt(1); crawling > still+electedAt {
-		shown = fmt.Errorf("a write took %v, and %v when the link stood still", crawling, still)
+		t.Errorf("a write took %v, and %v when the link stood still", crawling, still)
 	}
-	knownissue.Expect(t, "frozen-node-seems-narrow", shown)
 }

@@ -327,7 +327,7 @@ func (r *Router) take(w *work, a *attempt) {
 		a.node.avoided = true
 	} else {
 		a.node.avoided, a.node.heard, a.node.owes = false, r.now(w), false
-		r.answeredAt, a.node.missedGlance = r.now(w), false
+		r.answeredAt, a.node.missedGlance, a.node.deposed = r.now(w), false, false
 		if a.Deadline != 0 && r.now(w) > a.Deadline {
 			a.node.window.noteWasted(r.now(w))
 		}

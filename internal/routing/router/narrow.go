@@ -20,6 +20,28 @@ func (r *Router) noteJam(n *node, now time.Duration) {
 	r.nodes.jammed = append(r.nodes.jammed, n)
 }
 
+// askWhoLeads takes a copy that is out on a crawling link. A frozen node's link crawls too, since its kernel goes on
+// taking bytes. So once the node has been silent for the usual limit, the range's other voters are asked whether one of
+// them leads. That ends when the link counts as jammed, since copies then go round it anyway.
+func (r *Router) askWhoLeads(w *work, a *attempt) {
+	n, to, now := a.node, a.target, r.now(w)
+	silentSince := max(a.sent, n.window.answeredAt)
+	switch {
+	case to == nil || to.IsDirectory() || a.Forward: // the node was not asked as the leader of a user's key
+	case a.large > 0: // a large value explains the silence
+	case n.jammed(now) || now-silentSince < n.silenceLimit():
+	case to.served != n.id && to.servedAt > silentSince:
+		n.deposed, n.avoided, n.heard = true, true, n.window.answeredAt
+	case now >= n.probeAt:
+		n.probeAt = now + probePeriod
+		for _, m := range to.Members {
+			if other := r.nodes.get(m.Node); other != n && !other.avoided && !m.Learner {
+				r.sendProbe(w, other, a.Key, to)
+			}
+		}
+	}
+}
+
 // cannotCrossInTime reports whether the copy that is out on a jammed link, or its answer, is too large for the rate of
 // that link. The link has a quarter of the call's time to recover, and a copy that has gone round does not go again.
 func (r *Router) cannotCrossInTime(f *Flight, now time.Duration) bool {

@@ -54,6 +54,9 @@ type node struct {
 	redirects int
 	// crawled is for how long its link had been crawling, when that was last asked.
 	crawled, lookedAt time.Duration
+	// deposed means that another node has taken over one of its ranges while it was silent. Until it answers, a link
+	// that crawls no longer excuses its silence.
+	deposed bool
 	// jammedUntil is set once a copy has waited cutOffAfter on its crawling link, and kept ahead for as long as that crawls.
 	jammedUntil time.Duration
 	jam         jam
@@ -123,13 +126,18 @@ func (r *Router) usable(w *work, id keyspace.NodeID) *node {
 func (r *Router) probe(w *work, n *node) {
 	if now := r.now(w); now >= n.probeAt {
 		n.probeAt = now + probePeriod
-		probe := new(attempt).prepare(r)
-		probe.node, probe.sent, probe.Key = n, now, n.probeKey()
-		n.window.open++
-		n.ask(now)
-		probe.Commands = append(probe.Commands, command.Command{Op: command.Exists})
-		w.send(n.id, &probe.Call)
+		r.sendProbe(w, n, n.probeKey(), nil)
 	}
+}
+
+// sendProbe reads a key. If its range is given, a node that serves the read is noted as that range's leader.
+func (r *Router) sendProbe(w *work, n *node, key string, to *target) {
+	probe := new(attempt).prepare(r)
+	probe.node, probe.sent, probe.Key, probe.target = n, r.now(w), key, to
+	n.window.open++
+	n.ask(probe.sent)
+	probe.Commands = append(probe.Commands, command.Command{Op: command.Exists})
+	w.send(n.id, &probe.Call)
 }
 
 // probeKey is empty for a node that is only silent, which then refuses the probe at once. A real read could wait for
@@ -249,7 +257,13 @@ func (r *Router) review(w *work, f *Flight) {
 func (r *Router) watch(w *work, f *Flight, excused bool) {
 	a, now := f.attempt, r.now(w)
 	n := a.node
-	if crawled := r.crawled(n, now); crawled > 0 { // the copy or its answer may be on the way, and another would only queue behind it
+	crawled := r.crawled(n, now)
+	if crawled > 0 && !n.deposed {
+		r.askWhoLeads(w, a)
+	}
+	if n.deposed {
+		a.waitsFrom = a.sent
+	} else if crawled > 0 { // the copy or its answer may be on the way, and another would only queue behind it
 		a.waitsFrom, excused = min(a.waitsFrom+2*crawled, now+crawlGrace), true
 		if now-a.sent >= cutOffAfter && !n.jammed(now) {
 			r.noteJam(n, now)
