@@ -40,6 +40,8 @@ its *arrears*, measure the queue that a pause has left, wherever that stands and
 
 One constant is new. A node may be a second behind at most, since one that pauses more than it can make up for gains whenever it runs.
 
+This left [an overload on such nodes to time out](bugs/pauses-turn-overload-into-timeouts.md). That page has the rules that mended it.
+
 ## The router
 
 At first a pause also lifted the router's limit on open calls. In the simulator, with twice the rate on nodes that all pause, that served 0.53 to 0.68 of their limit over eight seeds. Keeping the limit served 0.72 to 0.85, and 377cd68f 0.51 to 0.86.
@@ -53,6 +55,7 @@ Asking that of most neighbours, and for half as much, still had a withdrawal in 
 
 We first compared a node's last two seconds with its neighbours' worst two of the last minute. An independent review showed that one pause of a neighbour then kept a slow node leading for 30 s, where 377cd68f took 2 to 3.
 Both sides are now sums over a minute, so that node is found within seven seconds in the simulator. With a factor of three, 2 seeds of 24 had elections as pauses began on all nodes. With five, none of 48 did.
+Seven seconds still broke the promise of three, so [a neighbour's hiccups now excuse nobody](bugs/hiccup-shields-slow-node.md).
 
 The first node to pause among steady ones is rightly found slow, and comes back by steps within a minute. A pause of over 600 ms still costs an election, and transfers for balance afterwards.
 

@@ -778,3 +778,9 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Test | What changed | Why |
 |---|---|---|
 | `TestAWriteThatReachedNoNodeIsNotInDoubt` | After the nodes are killed, the client gets a second and three turns of its event loop, where it had one turn. The assertion is the same. | On a crowded machine, TypeScript once ended as unknown. By reading, it had written to a connection whose close it had yet to see, for which that is the right answer. |
+
+## With hiccups and overloads
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestOnePauseOfANeighbourDoesNotExcuseANodeThatKeepsPausing` | **Stricter,** as `TestHiccupsOfANeighbourDoNotExcuseANodeThatKeepsPausing`. It allows three seconds and not seven, after two pauses and not one. | That is [the manual's promise](bugs/hiccup-shields-slow-node.md). |

@@ -73,7 +73,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [`recover` revived a revoked token](recover-revives-revoked-token.md)
 - [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)
 - [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
-- [A busy Go client takes a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
 - [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
 These are mended from format 11, and remain until an upgrade is finalized:
@@ -106,6 +105,8 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A roll that did not wait for cold nodes gave up commands](busy-stop-refuses.md)
 - [Where hosts stole processor time, nodes refused commands beside idle cores, and leaderships did not rest](stolen-time-brings-refusals.md)
 - [On nodes that pause, an overload was left to time out](pauses-turn-overload-into-timeouts.md)
+- [One pause of a neighbour kept a slow node leading](hiccup-shields-slow-node.md)
+- [A busy Go client took a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
 - [`roll.sh` succeeded on a machine that is not in the cluster](roll-skips-misspelt-machine.md)
 - [An undo skipped keys that only lay between those of a later import](undo-skips-keys-of-no-later-import.md)
 - [An import created a key again that was deleted while it ran](import-creates-deleted-key.md)

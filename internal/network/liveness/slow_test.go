@@ -204,19 +204,22 @@ func TestANodeThatPausesIsSlowOnlyIfItsNeighboursDoNot(t *testing.T) {
 	}
 }
 
-func TestOnePauseOfANeighbourDoesNotExcuseANodeThatKeepsPausing(t *testing.T) {
-	c := newTrio()
-	pause := func(n *loaded, stopped, running time.Duration) {
-		n.process.Pause()
-		c.Run(stopped)
-		n.process.Resume()
-		c.Run(running)
-	}
-	pause(c.nodes[2], 500*time.Millisecond, 3*time.Second)
-	for range 20 {
-		pause(c.nodes[1], 150*time.Millisecond, 200*time.Millisecond)
-	}
-	if c.nodes[1].Slow() == "" {
-		t.Error("after seven seconds it is not found slow")
+func TestHiccupsOfANeighbourDoNotExcuseANodeThatKeepsPausing(t *testing.T) {
+	for _, calm := range []time.Duration{100 * time.Millisecond, 3 * time.Second} {
+		c := newTrio()
+		pause := func(n *loaded, stopped, running time.Duration) {
+			n.process.Pause()
+			c.Run(stopped)
+			n.process.Resume()
+			c.Run(running)
+		}
+		pause(c.nodes[2], 500*time.Millisecond, 3*time.Second)
+		pause(c.nodes[2], 500*time.Millisecond, calm)
+		for range 7 {
+			pause(c.nodes[1], 150*time.Millisecond, 250*time.Millisecond)
+		}
+		if c.nodes[1].Slow() == "" {
+			t.Errorf("it began %v after the last hiccup, and is not found slow within three seconds", calm)
+		}
 	}
 }
