@@ -59,6 +59,7 @@ type Controller struct {
 	processorProbes, diskProbes probes
 	front                       func() time.Duration // see WatchFront
 	followersLag                func() float64       // see WatchRanges
+	lastSync                    func() time.Duration // see WatchSyncs
 	sampled                     time.Duration
 	// surplusRefusals is by how many the recent refusals for the load have exceeded mostRefusals for each admitted call.
 	surplusRefusals float64
@@ -88,6 +89,14 @@ func (c *Controller) WatchRanges(followersLag func() float64, diskPools ...sched
 	for _, pool := range diskPools {
 		c.diskProbes = append(c.diskProbes, &probe{rt: c.rt, pool: pool})
 	}
+}
+
+// WatchSyncs leaves room in every stage for the calls that wait for the log's syncs, and so need no processor.
+// lastSync returns how long the last one took, and must be cheap.
+func (c *Controller) WatchSyncs(lastSync func() time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastSync = lastSync
 }
 
 // WatchFront adds to every stage's delay the time for which clients' connections wait to be read.
@@ -247,6 +256,9 @@ func (c *Controller) sample(now time.Duration) {
 	seen := reading{refusesEnough: c.weighRefusals(elapsed), followersLag: c.followersLag()}
 	if busy && c.front != nil {
 		seen.turnWait = c.front()
+	}
+	if c.lastSync != nil {
+		seen.syncTime, seen.callsInRanges = c.lastSync(), c.Charged()
 	}
 	if busy {
 		seen.processorWait = c.processorProbes.wait(now)

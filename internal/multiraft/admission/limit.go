@@ -23,6 +23,9 @@ const (
 	// burstCalls may be under way on a node that has been idle, however long they wait at first.
 	burstCalls = 1024
 
+	// syncsPerWrite is how many of the log's syncs a write waits for: the one that is under way, and its own.
+	syncsPerWrite = 2
+
 	// endingFactor widens the bounds for an ending. New calls alone never fill that much.
 	endingFactor = 4
 	// routedFactor widens them for a call that has been routed, so that the excess is refused before that is paid for.
@@ -68,6 +71,8 @@ type reading struct {
 	turnWait      time.Duration // of a client's connection
 	processorWait time.Duration
 	diskWait      time.Duration // in the pools whose tasks may wait for the disk
+	syncTime      time.Duration // of the log; no part of the delay
+	callsInRanges int64         // which include all that wait for its syncs
 	refusesEnough bool          // see mostRefusals
 	followersLag  float64       // see Controller.WatchRanges
 }
@@ -110,10 +115,10 @@ type limit struct {
 	expired              atomic.Int64 // likewise; see Quota.NoteExpired
 
 	// These are under Controller.mu.
-	floorEndsAt        float64
-	share              float64 // of the bounds with which it begins
-	queue              queue
-	turnWait, diskWait standingWait
+	floorEndsAt                  float64
+	share                        float64 // of the bounds with which it begins
+	queue                        queue
+	turnWait, diskWait, syncTime standingWait
 	// The present run of refusals has gone on for refusedFor of running time, and has had none for calmFor.
 	refusedFor, calmFor time.Duration
 }
@@ -175,6 +180,7 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 		elapsed = min(elapsed, longestSample)
 	}
 	seen.turnWait, seen.diskWait = l.turnWait.follow(seen.turnWait, elapsed), l.diskWait.follow(seen.diskWait, elapsed)
+	seen.syncTime = l.syncTime.follow(seen.syncTime, elapsed)
 
 	excused := l.excused(now)
 	// Lesser arrears come and go in an overload too, and must not keep the bounds from shrinking.
@@ -201,13 +207,15 @@ func (l *limit) boundsFor(standing reading, excused time.Duration, isOverloaded 
 	work := time.Duration(float64(leastWork) * max(0, 1-standing.followersLag/l.floorEndsAt))
 	// A queue for the disk is work in hand, however few calls are in it.
 	floor := max(leastCalls, rate*(work-standing.diskWait).Seconds())
-	calls := int64(max(floor, l.share*l.queue.ceiling()) + l.queue.usualCallsIn(excused))
+	// Calls that wait for syncs are no work in hand. If they filled the bound, the rate would fall, and the floor with it.
+	syncing := min(rate*(syncsPerWrite*standing.syncTime).Seconds(), float64(standing.callsInRanges))
+	calls := int64(max(floor+syncing, l.share*l.queue.ceiling()) + l.queue.usualCallsIn(excused))
 	patience := time.Duration(l.share*float64(mostPatience)) + excused
 	switch {
 	case standing.refusesEnough:
 		return bounds{calls, unbounded.backlogMillis}
 	case standing.turnWait > patience: // as with thousands of connections, none of which has a backlog of its own
-		return bounds{leastCalls, patience.Milliseconds()}
+		return bounds{leastCalls + int64(syncing), patience.Milliseconds()}
 	}
 	return bounds{calls, patience.Milliseconds()}
 }

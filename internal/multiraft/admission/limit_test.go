@@ -3,6 +3,8 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 func TestAPauseDoesNotEndARunOfRefusals(t *testing.T) {
@@ -56,6 +58,21 @@ func TestBurstsOfRefusalsProlongAnOverloadOnlyWhileItsBoundsAreTightest(t *testi
 		}
 		if l.overloaded(now) != want {
 			t.Errorf("with %.2f of its bounds, that it is overloaded is %v", share, !want)
+		}
+	}
+}
+
+func TestCallsThatWaitForSlowSyncsLeaveRoomForOthers(t *testing.T) {
+	const waiting = 3 * leastCalls / 2 // of a thousand calls a second
+	for syncTime, want := range map[time.Duration]bool{time.Millisecond: false, 300 * time.Millisecond: true} {
+		n, read := newNode(), arrivalOf(command.StockGet)
+		n.WatchSyncs(func() time.Duration { return syncTime })
+		n.Settle(&Tally{calls: waiting})
+		n.offer(read, waiting)
+		n.main.wait = 3 * target
+		n.offer(read, waiting)
+		if got := n.offer(read, waiting); got != [stages]bool{want, want} {
+			t.Errorf("with syncs of %v, the stages admit %v", syncTime, got)
 		}
 	}
 }

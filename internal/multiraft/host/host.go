@@ -313,6 +313,7 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 		wheel: sched.NewWheel(rt, 50*time.Millisecond),
 	}
 	h.admission.WatchRanges(h.followersLag, h.pools.apply, h.pools.fetch)
+	h.admission.WatchSyncs(cfg.Store.Log.LastWrite)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.applyQueue.host, h.comparisons.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h
