@@ -104,6 +104,8 @@ type Stats struct {
 	Overdue bool
 	// DiskShort says that the disk has no room for what is only good to have.
 	DiskShort bool
+	// CatchingUp says that a voter here is being sent a snapshot.
+	CatchingUp bool
 
 	// Calls are under way. New ones are refused if too many are while tasks wait for longer than they should.
 	Calls      int64
@@ -114,6 +116,7 @@ type Stats struct {
 	LogBytes, StateBytes     int64
 	DiskFreeBytes, DiskBytes int64
 	ApplyBacklogBytes        int64
+	JournalBytes             int64  // of the runs that wait in memory for a compaction
 	SnapshotsIn              int    // being received now
 	Reads, Writes            uint64 // commands served since the process started
 
@@ -135,6 +138,7 @@ func (h *Host) Stats() Stats {
 		State: own, Overdue: own.Stalled || h.stalls.SyncOverdue(),
 		ApplyBehind:      behind || full || h.janitor.backlogPinsLog.Load(),
 		LogBehind:        h.janitor.logOverBudget.Load() || h.logBacklogged(),
+		CatchingUp:       h.ranges.isReceivingForVoter(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(), Shedding: h.admission.Shedding(),
 		Replicas: h.ranges.size(), Leaders: int(h.leaderships.count.Load()),
@@ -144,6 +148,7 @@ func (h *Host) Stats() Stats {
 		Reads: h.counts.reads.Load(), Writes: h.counts.writes.Load(),
 		Applied: h.env.Requests.Load(), Lookups: h.cfg.Store.State.Lookups(), DiskReads: diskReads,
 		PageReads: h.cfg.Store.State.PageReads(), BufferPoolBytes: h.cfg.Store.State.BufferPoolBytes(),
+		JournalBytes: h.cfg.Store.State.JournalBytes(),
 	}
 }
 

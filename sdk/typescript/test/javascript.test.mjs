@@ -2,10 +2,15 @@
 
 import assert from "node:assert/strict";
 import {randomUUID} from "node:crypto";
+import dns from "node:dns";
+import {once} from "node:events";
 import {createRequire} from "node:module";
+import {connect, createServer as createPlainServer} from "node:net";
+import {pipeline} from "node:stream";
 import {test} from "node:test";
+import {createServer} from "node:tls";
 import {runInNewContext} from "node:vm";
-import {Client, commands, InvalidError} from "larchkv";
+import {Client, commands, InvalidError, OtherClusterError} from "larchkv";
 
 const addresses = process.env.SDK_ADDRESSES;
 const larch = new Client(addresses); // It is never closed, and must not keep the process running.
@@ -80,4 +85,59 @@ test("a new connection builds no class of the library's, which would keep the ev
   const builds = t.mock.method(library, "attachConfig");
   await new Client(addresses.replace("127.0.0.1", "localhost")).stockGet("k");
   assert.equal(builds.mock.callCount(), 0);
+});
+
+test("a name that was found serves while its next lookup hangs", async t => {
+  const lookups = t.mock.method(dns, "lookup", (_host, _options, done) => {
+    if (lookups.mock.callCount() === 0) setImmediate(done, null, [{address: "127.0.0.1", family: 4}]);
+  });
+  const named = new Client(`node.test:${addresses.split(":").at(-1)}`, {timeoutMs: 30_000});
+  assert.equal((await named.stockGet(randomUUID())).onHand, 0n);
+  assert.equal(lookups.mock.callCount(), 2);
+  named.close();
+});
+
+// Node.js crashed if TLS was begun before the socket had found its address. A shared key stands in for certificates.
+test("a name with an address that refuses does not crash a client with TLS", async t => {
+  const psk = Buffer.from("a key for this test"), common = {ciphers: "PSK", maxVersion: "TLSv1.2"};
+  const proxy = createServer({...common, pskCallback: () => psk}, secured => {
+    pipeline(secured, connect(Number(addresses.split(":").at(-1)), "127.0.0.1"), secured, () => undefined);
+  });
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  const found = [{address: "127.0.0.1", family: 4}, {address: "::1", family: 6}];
+  t.mock.method(dns, "lookup", (_host, _options, done) => setImmediate(done, null, found));
+  const tls = {...common, pskCallback: () => ({psk, identity: "test"}), checkServerIdentity: () => undefined};
+  for (let i = 0; i < 20; i++) {
+    const secure = new Client(`node.test:${proxy.address().port}`, {tls, timeoutMs: 30_000});
+    assert.equal((await secure.stockGet(randomUUID())).onHand, 0n);
+    secure.close();
+  }
+});
+
+test("a stranger among the addresses of a name gets no command", async t => {
+  const port = Number(addresses.split(":").at(-1)), info = "larch_cluster_id:1 larch_id_window_ms:1000";
+  const own = connect(port, "127.0.0.1").unref();
+  own.write("INFO server\r\n");
+  const clusterId = /larch_cluster_id:(\w+)/.exec(String(await once(own, "data")))[1];
+  // It greets later than the node, so that a slow machine cannot have it believed before the node has answered.
+  const stranger = createPlainServer(socket => {
+    socket.on("error", () => undefined).on("data", async () => {
+      await larch.stockGet("k");
+      socket.write(`$${info.length}\r\n${info}\r\n`);
+    }).unref();
+  });
+  await once(stranger.listen(port, "127.0.0.2").unref(), "listening");
+  const found = [{address: "127.0.0.1", family: 4}, {address: "127.0.0.2", family: 4}];
+  t.mock.method(dns, "lookup", (_host, _options, done) => setImmediate(done, null, found));
+  let refusals = 0;
+  for (let i = 0; i < 10; i++) {
+    const doubtful = new Client(`node.test:${port}`), told = new Client(`node.test:${port}`, {clusterId});
+    const outcome = await doubtful.stockGet(randomUUID()).catch(error => error);
+    if (outcome instanceof OtherClusterError && outcome.message.includes("different clusters")) refusals++;
+    else assert.equal(outcome.onHand, 0n); // The stranger was too late to contradict the node.
+    assert.equal((await told.stockGet(randomUUID())).onHand, 0n);
+    doubtful.close();
+    told.close();
+  }
+  assert.ok(refusals > 0);
 });
