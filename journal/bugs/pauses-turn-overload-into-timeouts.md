@@ -34,6 +34,7 @@ In 12 s, 0.97 to 1.13 million commands were answered and 324,000 to 718,000 atte
 **What failed.** Limiting a router's open calls when a second pause comes before the queue has cleared, or by 377cd68f's rule, left 81,000 to 437,000 timeouts. The limit is never below 8,192 calls, and a pause raises what counts as prompt.
 
 **A regression on the way.** With the first three changes, simulated nodes that lose a fifth of their time served 0.59 of their limit, where they had served 0.76. A woken node refused its whole backlog, and the throttle then left it idle:
-what the node had served had faded during the pause, and the refusals came all at once. With no fading in a silence, five seeds had 0.51 to 0.74. With each refusal also dated by its copy, they have 0.66 to 0.75. Most of the rest is stolen time.
+what the node had served had faded during the pause, and the refusals came all at once. With no fading in a silence, five seeds had 0.51 to 0.74. With each refusal also dated by its copy, they had 0.66 to 0.75.
+With all the changes, ten seeds have 0.56 to 0.79, and 0.72 on average. At most 0.8 is possible, and 377cd68f had 0.51 to 0.86.
 
 **Tests.** Those of `admission/limit_test.go`, `TestRefusalsThatComeAfterTheirCallsHaveEndedStillSpareTheNode` and `TestAThrottleForgetsNothingOfWhatANodeServedBeforeItsPause`.
