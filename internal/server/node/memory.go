@@ -15,11 +15,11 @@ import (
 const (
 	// heapPercent of the memory is the most that the Go runtime is given.
 	heapPercent = 65
-	// The pool can have one part in poolShare, unless the process is over its memory. The rest is for the binary and for the collector's overshoot.
+	// The pool can have one part in poolShare while that fits. The rest is for the binary and the collector's overshoot.
 	// With cgo, that rest also covers Pebble's fortieth, which is then outside the heap.
 	poolShare = 4
-	// Beyond mostPercent, the pool gives up all but one part in squeezedShare of that. The other half of the tenth that
-	// a node may go over is left for what the heap can grow by between two looks.
+	// To keep the process within mostPercent, the pool gives up all but one part in squeezedShare of that. The other
+	// half of the tenth that a node may go over is left for the collector's overshoot.
 	mostPercent, squeezedShare = 105, 8
 	// sharedPercent is what the two may fill together while the heap lends. The pool gives way to any overshoot then.
 	sharedPercent = 98
@@ -38,6 +38,8 @@ const (
 // memoryBudget is a node's --memory.
 type memoryBudget int64
 
+func (m memoryBudget) most() int64 { return int64(m) / 100 * mostPercent }
+
 func (m memoryBudget) mostHeap() int64 { return int64(m) / 100 * heapPercent }
 
 func (m memoryBudget) leastPool() int64 {
@@ -47,17 +49,15 @@ func (m memoryBudget) leastPool() int64 {
 
 func (m memoryBudget) squeezedPool() int64 { return m.leastPool() / squeezedShare }
 
-// heapCeilings returns the heaps that fit beside the pool's share, and beside a pool that has been squeezed.
-func (m memoryBudget) heapCeilings() []int64 {
-	roomBytes := int64(m)/100*mostPercent - binaryBytes
-	return []int64{roomBytes - m.leastPool(), roomBytes - m.squeezedPool()}
+// poolShareBeside returns as much of the pool's share as fits beside so many other bytes.
+func (m memoryBudget) poolShareBeside(othersBytes int64) int64 {
+	return max(min(m.leastPool(), m.most()-othersBytes), m.squeezedPool())
 }
 
-// poolBeside returns the limit of a pool that has been allotted so many bytes, beside all else that is resident.
-// What is live is known only after a collection, so this is what answers a sudden peak.
-func (m memoryBudget) poolBeside(allottedBytes, othersBytes int64) int64 {
-	share := min(m.leastPool(), int64(m)/100*mostPercent-othersBytes)
-	return max(min(allottedBytes, int64(m)-othersBytes), share, m.squeezedPool())
+// squeeze returns the share of the pool beside a heap that has so many live bytes, and the most that the heap can then have.
+func (m memoryBudget) squeeze(liveBytes int64) (ceilingBytes, poolBytes int64) {
+	poolBytes = m.poolShareBeside(binaryBytes + gcpace.TightLimitBytes(liveBytes))
+	return m.most() - binaryBytes - poolBytes, poolBytes
 }
 
 // divide returns the limits of a heap that has so many live bytes, and of a pool that could use demandBytes.
@@ -73,9 +73,10 @@ func (m memoryBudget) divide(liveBytes, demandBytes int64) (heapBytes, poolBytes
 
 // memoryDivider keeps dividing a process's memory.
 type memoryDivider struct {
-	budget    memoryBudget
-	pool      *bufferpool.Pool
-	heapBytes atomic.Int64 // the heap's limit
+	budget       memoryBudget
+	pool         *bufferpool.Pool
+	heapBytes    atomic.Int64 // the heap's limit
+	ceilingBytes atomic.Int64 // to which that may rise while much is live
 }
 
 func newMemoryDivider(budget memoryBudget) *memoryDivider {
@@ -83,6 +84,8 @@ func newMemoryDivider(budget memoryBudget) *memoryDivider {
 	d := &memoryDivider{budget: budget, pool: bufferpool.New(mostPool)}
 	d.pool.SetLimit(budget.leastPool())
 	d.heapBytes.Store(budget.mostHeap())
+	ceilingBytes, _ := budget.squeeze(0)
+	d.ceilingBytes.Store(ceilingBytes)
 	return d
 }
 
@@ -100,12 +103,19 @@ func (d *memoryDivider) run() {
 	for period := idlePeriod; ; cadence.Sleep(period) {
 		peakLiveBytes = max(gcpace.LiveBytes(), peakLiveBytes-peakLiveBytes/int64(fadeTime/period))
 		heapBytes, poolBytes := d.budget.divide(peakLiveBytes, d.pool.DemandBytes())
+		ceilingBytes, shareBytes := d.budget.squeeze(peakLiveBytes)
 		residentBytes := resident.Bytes()
-		isNearlyFull := residentBytes > int64(d.budget)/100*nearlyFullPercent
-		if period = idlePeriod; poolBytes > d.budget.leastPool() || isNearlyFull {
+		lends, isNearlyFull := poolBytes > d.budget.leastPool(), residentBytes > int64(d.budget)/100*nearlyFullPercent
+		if period = idlePeriod; lends || isNearlyFull {
 			period = watchfulPeriod
 		}
-		d.pool.SetLimit(d.budget.poolBeside(poolBytes, residentBytes-d.pool.ResidentBytes()))
+		// What is live is known only after a collection, so the pool also gives way to whatever is resident now.
+		othersBytes := residentBytes - d.pool.ResidentBytes()
+		if shareBytes = min(shareBytes, d.budget.poolShareBeside(othersBytes)); lends {
+			shareBytes = max(shareBytes, min(poolBytes, int64(d.budget)-othersBytes))
+		}
+		d.pool.SetLimit(shareBytes)
+		d.ceilingBytes.Store(ceilingBytes)
 		d.heapBytes.Store(heapBytes)
 	}
 }

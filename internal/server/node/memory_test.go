@@ -26,15 +26,16 @@ func TestTheHeapLendsThePoolOnlyWhatItDoesNotNeed(t *testing.T) {
 
 func TestThePoolGivesWayToAHeapThatWouldOverrunTheMemory(t *testing.T) {
 	for _, budget := range []memoryBudget{MinMemoryBytes, 256 << 20, 4 << 30} {
-		ceilings, share := budget.heapCeilings(), budget.leastPool()
-		if pool := budget.poolBeside(share, ceilings[0]+binaryBytes); pool != share {
-			t.Errorf("of %d bytes, the pool has %d beside a heap that fits, and not %d", budget, pool, share)
+		memory := int64(budget)
+		if _, pool := budget.squeeze(memory * 45 / 100); pool != budget.leastPool() {
+			t.Errorf("of %d bytes, the pool has only %d beside a heap that fits", memory, pool)
 		}
-		for heap := ceilings[0]; heap <= ceilings[1]; heap += 1 << 20 {
-			for _, allotted := range []int64{share, 2 * share} {
-				if pool := budget.poolBeside(allotted, heap+binaryBytes); heap+binaryBytes+pool > int64(budget)/100*105 {
-					t.Fatalf("of %d bytes, the pool keeps %d beside a heap of %d", budget, pool, heap)
-				}
+		besideShare := memory/100*105 - binaryBytes - budget.leastPool()
+		for heap := besideShare; heap < besideShare+budget.leastPool()*3/4; heap += 1 << 20 {
+			live := heap * 100 / gcpace.TightLimitBytes(100)
+			ceiling, pool := budget.squeeze(live)
+			if ceiling < gcpace.TightLimitBytes(live) || binaryBytes+ceiling+pool > memory/100*105 {
+				t.Fatalf("of %d bytes, with %d live, the heap may have %d and the pool %d", memory, live, ceiling, pool)
 			}
 		}
 	}

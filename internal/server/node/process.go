@@ -58,7 +58,7 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) (host.Tuning,
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget.mostHeap())
 		go divider.run()
-		go gcpace.AdjustLimit(divider.heapBytes.Load, budget.heapCeilings(), budget.mostHeap()+slackBytes, func(liveBytes int64) {
+		go gcpace.AdjustLimit(divider.heapBytes.Load, divider.ceilingBytes.Load, budget.mostHeap()+slackBytes, func(liveBytes int64) {
 			logger.Warn("this node holds more than its memory allows for; give it more --memory, or fewer ranges", "live_mib", liveBytes>>20)
 		})
 	}

@@ -4,7 +4,6 @@
 package gcpace
 
 import (
-	"math"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -33,6 +32,9 @@ func LeastRoomBytes(liveBytes int64) int64 {
 	return min(liveBytes/2, max(ampleBytes, liveBytes/4))
 }
 
+// TightLimitBytes is the least limit under which a heap with so many live bytes should be kept for long.
+func TightLimitBytes(liveBytes int64) int64 { return liveBytes * tightLimitPercent / 100 }
+
 // Pace sets GOGC so as to aim each collection at four fifths of the heap's limit. Every
 // collection delays some commands, so they should be as rare as memory allows.
 // The limit alone would do that too, but a heap that lives at its limit keeps
@@ -52,17 +54,14 @@ func Pace(limitBytes func() int64) {
 // The collector would otherwise run without a pause and free nothing, and a node
 // that is starved like that falls behind, which takes more memory still.
 //
-// The limit stops at each of the ceilings for as long as that leaves tightLimitPercent of the live heap, and during a
-// passing peak.
+// The limit stops at ceilingBytes for as long as that leaves tightLimitPercent of the live heap, and during a passing peak.
 // warn is called each time that the limit rises past warnBytes.
-func AdjustLimit(limitBytes func() int64, ceilings []int64, warnBytes int64, warn func(liveBytes int64)) {
-	rules := make([]limitRule, len(ceilings))
-	for i, bytes := range ceilings {
-		rules[i].ceilingBytes = bytes
-	}
+func AdjustLimit(limitBytes, ceilingBytes func() int64, warnBytes int64, warn func(liveBytes int64)) {
+	var rule limitRule
 	for limit := limitBytes(); ; cadence.Sleep(time.Second) {
 		live := LiveBytes()
-		wanted := max(leastLimit(rules, live), limitBytes())
+		rule.ceilingBytes = ceilingBytes()
+		wanted := max(rule.next(live), limitBytes())
 		if wanted > warnBytes && limit <= warnBytes {
 			warn(live)
 		}
@@ -84,7 +83,7 @@ type limitRule struct {
 }
 
 func (r *limitRule) next(liveBytes int64) (limitBytes int64) {
-	if liveBytes*tightLimitPercent/100 > r.ceilingBytes {
+	if TightLimitBytes(liveBytes) > r.ceilingBytes {
 		r.crampedSamples++
 	} else {
 		r.crampedSamples = 0
@@ -94,15 +93,6 @@ func (r *limitRule) next(liveBytes int64) (limitBytes int64) {
 		return ampleBytes
 	}
 	return min(ampleBytes, r.ceilingBytes)
-}
-
-// leastLimit gives each rule a sample, and returns the least limit that they call for.
-func leastLimit(rules []limitRule, liveBytes int64) int64 {
-	limitBytes := int64(math.MaxInt64)
-	for i := range rules {
-		limitBytes = min(limitBytes, rules[i].next(liveBytes))
-	}
-	return limitBytes
 }
 
 // LiveBytes returns what the last collection found live.

@@ -29,17 +29,3 @@ func TestAHeapThatHasOutgrownTheCeilingIsNotStarved(t *testing.T) {
 		}
 	}
 }
-
-func TestAHeapThatHasOutgrownOneCeilingStopsAtTheNext(t *testing.T) {
-	const nextCeilingMiB, liveMiB = 224, 175
-	rules := []limitRule{{ceilingBytes: ceilingMiB << 20}, {ceilingBytes: nextCeilingMiB << 20}}
-	for sample := range 3 * peakSamples {
-		wantMiB := int64(ceilingMiB)
-		if sample >= peakSamples {
-			wantMiB = nextCeilingMiB
-		}
-		if limitMiB := leastLimit(rules, liveMiB<<20) >> 20; limitMiB != wantMiB {
-			t.Fatalf("at sample %d the limit is %d MiB, and not %d", sample, limitMiB, wantMiB)
-		}
-	}
-}
