@@ -42,6 +42,10 @@ func (m memoryBudget) most() int64 { return int64(m) / 100 * mostPercent }
 
 func (m memoryBudget) mostHeap() int64 { return int64(m) / 100 * heapPercent }
 
+// forStore is what the store's shares are parts of. The binary does not shrink with the memory, so shares of the whole
+// would leave a small node's collector no room.
+func (m memoryBudget) forStore() int64 { return max(int64(m)-binaryBytes, int64(m)/2) }
+
 func (m memoryBudget) leastPool() int64 {
 	share := int64(m) / poolShare
 	return share - min(share/2, slackBytes)

@@ -187,7 +187,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			FS: diskturns.New(n.failpoints.disk(cfg.disk())), Dir: cfg.Dir,
 			Addr: cfg.Advertise, Marks: datadir.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
-			MemoryBytes: cfg.Host.MemoryBytes, BufferPool: cfg.BufferPool, SegmentBytes: cfg.SegmentBytes,
+			MemoryBytes: memoryBudget(cfg.Host.MemoryBytes).forStore(), BufferPool: cfg.BufferPool, SegmentBytes: cfg.SegmentBytes,
 			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Inodes: datadir.MachineInodes,
 			Moved: cfg.Moved, Machine: datadir.ThisMachine(), Build: formats.ThisBuild,
 		},

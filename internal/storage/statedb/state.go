@@ -52,7 +52,7 @@ type Config struct {
 	FS          vfs.FS
 	Dir         string
 	MustExist   bool  // a store that has gone missing is an error, not an empty one
-	MemoryBytes int64 // the node's whole budget
+	MemoryBytes int64 // of which the store takes its shares
 	OpenFiles   int   // the most descriptors to use, or zero for no limit
 	FileBytes   int64 // unless it is zero, it replaces defaultFileBytes, which tests have too little data to reach
 	IndexBytes  int64 // likewise, it replaces the share of memory for indexes and filters
