@@ -29,7 +29,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 
 - [A recovery from a survivor that had been behind for an id window can leave half a transfer, unlisted](long-absent-survivor-halves-transfer.md)
 - [The mend makes a lost sale on top of a stock-take that a woken leader had logged](mend-lowers-unconfirmed-stock-take.md)
-- [On nodes that pause, an overload is left to time out](pauses-turn-overload-into-timeouts.md)
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
@@ -63,7 +62,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [Each merge left a tombstone in memory](tombstones-grow-for-ever.md)
 - [Two sound nodes wait beside two on old folders](two-against-two.md)
 - [One bad page on each of two nodes stopped every range](two-bad-pages-stop-cluster.md)
-- [A learner that has crashed waits for the dead node that it is to replace](crashed-learner-delays-repair.md)
 - [In two more seeds the cluster does not settle](two-seeds-do-not-settle.md)
 - [A planned stop cut a pipeline whose sender had paused](stop-cuts-paused-pipeline.md)
 - [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
@@ -105,6 +103,7 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [The shipped pod had no temporary folder, and its image no authorities](pod-lacks-what-verbs-need.md)
 - [A roll that did not wait for cold nodes gave up commands](busy-stop-refuses.md)
 - [Where hosts stole processor time, nodes refused commands beside idle cores, and leaderships did not rest](stolen-time-brings-refusals.md)
+- [On nodes that pause, an overload was left to time out](pauses-turn-overload-into-timeouts.md)
 - [`roll.sh` succeeded on a machine that is not in the cluster](roll-skips-misspelt-machine.md)
 - [An undo skipped keys that only lay between those of a later import](undo-skips-keys-of-no-later-import.md)
 - [An import created a key again that was deleted while it ran](import-creates-deleted-key.md)
@@ -696,10 +695,17 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [Survivors of two releases could store a lost cart differently](lost-cart-differs-between-releases.md)
+- [The mend of long orders took five times `--memory`, and killed one leader after another](mend-of-long-order-overruns-memory.md)
+- [Two slow followers stalled their range, and one slow range swelled the log](slow-followers-stall-or-swell.md)
+- [A node that left just after a burst of writes needed snapshots](short-absence-takes-snapshots.md)
+- [A learner that has crashed waited for the dead node that it was to replace](crashed-learner-delays-repair.md)
 - [A follower's kept batch overwrote counts that had been read afresh](kept-batch-overwrites-fresh-counts.md)
 - [Ending an order with hundreds of part sales took a node beyond `--memory`](long-order-overruns-memory.md)
 - [Ranges forgot carts before a late recovery, if a lost node was back on an old folder](old-folder-lets-ticks-run.md)
 - [The last release's `larch recover` sold a cart twice in a cluster of format 12](old-recover-sells-twice.md)
+- [In a partition, the packages kept returning to a node that could not serve their keys](packages-return-to-a-home-without-their-keys.md)
+- [A read error of a moment cost a node its whole store](passing-read-error-costs-store.md)
 - [A copy that was dated ahead became valid once its id had been forgotten](postdated-copy-counts-twice.md)
 - [For half a second after a restore, ranges answered by their backup's format](restored-ranges-serve-by-old-rules.md)
 - [One silent name server locked the packages out of a healthy cluster](slow-lookups-lock-packages-out.md)
@@ -711,7 +717,9 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
 - [A repair made a node without a region a voter](repair-votes-without-region.md)
+- [The packages wrote to another cluster whose node shared a name with their own](stranger-in-a-name-misleads-packages.md)
 - [With TLS, a name whose first address refused crashed Node.js](tls-with-two-addresses-crashes-node-js.md)
+- [A roll mended an old recovery unasked, and lowered a right stock-take](upgrade-mends-over-stock-take.md)
 - [The wait passed while ranges had no copy in the second region](wait-passes-with-one-region.md)
 - [The admin client judged a removal by a part of the fleet](client-judges-part-of-fleet.md)
 - [The survival of a zone was one flag for the whole fleet](zone-survival-was-one-flag.md)

@@ -72,6 +72,9 @@ func (h *Host) deliver(m *replica.Message) {
 	case m.Kind == replica.KeysHeld && g != nil:
 		g.departure.noteOffer(m.Descriptor)
 		return
+	case g != nil && g.self == m.To && g.departure.damaged && m.IsForWitness():
+		g.post(func() { g.departure.testify(m) })
+		return
 	case g == nil || g.self != m.To || g.wasDismissed.Load():
 		h.deliverToMissing(m, g)
 		return
@@ -156,6 +159,10 @@ func (g *group) take(m *replica.Message) {
 		g.verifier.collect(m.End.Index, m.Node, m.Number)
 	case m.Kind == replica.Checksumming:
 		g.verifier.hearChecksumming(m.End.Index)
+	case m.Kind == replica.ShortcutWanted:
+		g.sendShortcut(m.From)
+	case m.Kind == replica.Respite:
+		g.respite.Store(&respite{term: m.Number, until: g.host.cfg.Runtime.Now() + replica.RespiteLasts})
 	case m.Kind == replica.Diverged:
 		g.quarantine()
 	default:

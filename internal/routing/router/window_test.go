@@ -138,12 +138,12 @@ func TestOneBurstOfRefusalsBeginsNoThrottle(t *testing.T) {
 		win.noteServed()
 	}
 	for end := now + queueGrace/2; now < end; now += 10 * time.Microsecond {
-		win.noteOverloaded(now)
+		win.noteOverloaded(now, now)
 	}
 	if !win.allows(unlucky{}, now, command.Ordinary) {
 		t.Error("a call was held back")
 	}
-	if win.noteOverloaded(now + queueGrace/2); win.allows(unlucky{}, now+queueGrace/2, command.Ordinary) {
+	if win.noteOverloaded(now+queueGrace/2, now+queueGrace/2); win.allows(unlucky{}, now+queueGrace/2, command.Ordinary) {
 		t.Error("refusals that last have begun no throttle")
 	}
 }
@@ -159,5 +159,18 @@ func TestWindowDoesNotHideASilentNode(t *testing.T) {
 	l.run(limitLasts, 600, 0)
 	if o := l.run(time.Second, 600, 0); o.refused > 0 {
 		t.Errorf("%d calls were refused", o.refused)
+	}
+}
+
+func TestAThrottleForgetsNothingOfWhatANodeServedBeforeItsPause(t *testing.T) {
+	const served, pause = 1000, 2 * decayTime
+	now := time.Hour
+	win := &window{agedAt: now, answeredAt: now, served: served, open: 2 * served}
+	win.age(now + pause)
+	for range win.open {
+		win.noteOverloaded(now+pause, now)
+	}
+	if win.served != served || win.refused > served/2 {
+		t.Errorf("afterwards it counts %.0f calls as served and %.0f as refused", win.served, win.refused)
 	}
 }
