@@ -158,6 +158,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A node refuses commands when tasks wait too long for its workers](refusing.md) | We took a task's wait in an idle pool for a message's wait, so a saturated node refused nothing. |
 | [A node has one admission controller, and a router one send window for each node](one-admission.md) | We thought that a node could see every queue that matters. The worst was inside the client. |
 | [Requests and replies claim memory from one budget](memory-budget.md) | We thought that bounding requests and replies would bound a flood. Followers and gRPC held memory outside the budget. |
+| [Late compactions take longer turns, every write waits for them, and the pool gives way](keeping-within-memory.md) | We thought that refusing expiries would keep the journal small. The compactions had a hundredth of the processor. |
 | [A slow follower drops the entries that it has no memory for](slow-node.md) | We blamed large values for a node that outgrew its memory. We could repeat that only with a node that was slower than the rest. |
 | [Scans read several ranges at once, and `larch verify` does not wait for a quiet moment](scans-and-verify.md) | None is recorded. |
 | [The Redis port leaves refusing to the router](refusing-redis-streams.md) | We expected a refusal in the port to cost next to nothing. |

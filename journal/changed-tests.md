@@ -790,3 +790,11 @@ They now use `delay-mend`, so the command comes first, as their comments say. Th
 |---|---|---|
 | `TestAFollowerStopsTakingEntriesThatItCannotApply` and `TestAFollowerThatItsRangeNeedsTakesEntriesThatItCannotApply` | Their network loses snapshots. The assertions are the same. | [A shortcut](shortcuts.md) would keep the log from ever growing so large. |
 | `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne` | It is no longer expected to fail, and also compares the replicas. | [The bug is mended](bugs/catching-up-outlasts-a-minute.md) at its size. |
+
+## With the journal's memory
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory`, now `TestOnlyAShortDiskCutsTheHistory` | Two rows expect the whole history where they expected none. | [Stalled compactions no longer cut it](bugs/history-gives-way.md). |
+| `TestACartWaitsToExpireWhileItsLeaderHasNoMemoryForWrites`, which was expected to fail | `TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem` replaces it. That bounds the journal under real expiries, where the old one asked for a refusal. | Expiries wait a little later than other writes do, and the old test stopped filling before that. |
+| `TestTheSmallestNodeHasRoomForItsCollectorsOvershoot`, which was expected to fail | It counts the pool that a full heap leaves, and not the pool's whole share. | The pool now gives way. |

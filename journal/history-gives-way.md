@@ -46,4 +46,4 @@ An independent review flooded nodes of 256 MiB with values of 1 MiB. They may ta
 | Only three large saves at once. This was taken out again. | 281, 307 |
 | **The history gives way while large values come at over an eighth of the memory a second** | 248, 237 |
 
-Such a flood then cost a reader its cursor. Later builds stayed within their memory without that rule, and [it was deleted](bugs/history-gives-way.md).
+Such a flood then cost a reader its cursor. Later builds stayed within their memory without that rule, and [it was deleted](bugs/history-gives-way.md), as was the rule for stalled compactions.

@@ -32,9 +32,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
-- [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Carts that fall due in a crowd expire late](crowd-of-carts-expires-late.md)
-- [Long carts that expire together take a small node beyond `--memory`](expiring-long-carts-overruns-memory.md)
 - [A node that fell back to its old machine made a majority with an excused one](fall-back-past-excuse.md)
 - [A fast crystal ended a long hold early](fast-oscillator-ends-hold.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](fork-at-own-address.md)
@@ -695,6 +693,8 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
+- [Long carts that expired together took a small node beyond `--memory`](expiring-long-carts-overruns-memory.md)
 - [Survivors of two releases could store a lost cart differently](lost-cart-differs-between-releases.md)
 - [The mend of long orders took five times `--memory`, and killed one leader after another](mend-of-long-order-overruns-memory.md)
 - [Two slow followers stalled their range, and one slow range swelled the log](slow-followers-stall-or-swell.md)

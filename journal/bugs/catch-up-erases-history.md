@@ -6,6 +6,6 @@
 
 **Fix.** A node says whether it lacks disk or memory. A flood counts only if most of a range's members report trouble, and stalled compactions only if the range
 has no quorum without them. Two nodes of three that caught up that fast within 30 s still passed for a flood,
-until [the rule for floods was deleted](history-gives-way.md).
+until [the rule for floods was deleted](history-gives-way.md). Stalled compactions no longer count either.
 
-**Test.** TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory.
+**Test.** TestOnlyAShortDiskCutsTheHistory.

@@ -19,5 +19,6 @@
 
 **Cost.** Such a node has fewer cores, and says so in its log.
 
-**Open.** The last row. At 128 MiB, the binary and the slack that the collector is given when it falls behind are too much of the whole.
-`TestTheSmallestNodeHasRoomForItsCollectorsOvershoot` is expected to fail.
+**The last row.** At 128 MiB, the binary and the slack that the collector is given when it falls behind were too much of the whole.
+[The store's shares now leave the binary out, and the pool gives way](../keeping-within-memory.md). Six such floods then peaked at 93 to 97%.
+The test is `TestTheSmallestNodeHasRoomForItsCollectorsOvershoot`.

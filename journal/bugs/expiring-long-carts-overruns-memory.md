@@ -1,18 +1,21 @@
-# Long carts that expire together take a small node beyond `--memory`
+# Long carts that expired together took a small node beyond `--memory`
 
 **How it showed.** Three one-core nodes had 256 MiB each, and 20,000 carts of 256 lines in four ranges fell due together. The nodes went from 94% of their memory to 222%, and the stock was free after 105 s.
 
 **Found by.** An independent review of the limits, on real processes.
 
-**Cause.** There are two.
+**Cause.** There were three.
 
 1. The driver counted every expiry alike, and learned a cart's size only after its expiry had begun. So 2,080 carts of 256 lines could begin at once.
-2. A leader takes expiries and their writes to lines however far its compactions are behind, though each adds a row, a line and a change. The journal then stays at its hard limit, and the history is cut.
+2. Compactions got about a hundredth of a busy core, so the journal filled though the disk was idle.
+3. A leader took expiries and their writes to lines however full its journal was, though each adds a row, a line and a change.
 
-**Mended in part.** An appointment now carries the size of its record, and counts in the pace once for each 64 bytes. A record of under 320 bytes counts as it did, so ordinary carts keep their pace.
+**Fix.** [Compactions take longer turns while they are behind, and every write waits for a full journal](../keeping-within-memory.md). That page has the traces and the figures.
+
+For the first cause, an appointment now carries the size of its record, and counts in the pace once for each 64 bytes. A record of under 320 bytes counts as it did, so ordinary carts keep their pace.
 Longer ones expire fewer at a time, which can make a crowd of them later where round trips are long. That was not measured.
 
-**What was tried.** Each figure is one run, on a crowded machine. The stock was free after 62 to 71 s in every run but the first.
+**What was tried first.** Each figure is one run, on a crowded machine. The stock was free after 62 to 71 s in every run but the first.
 
 | Design | Highest peak, in % of `--memory` |
 |---|---|
@@ -25,7 +28,6 @@ Longer ones expire fewer at a time, which can make a crowd of them later where r
 
 We expected the refusal to be the cure. It gained nothing that these runs can show, and it would delay every cart's expiry, so we kept only the weight. [The patch](../patches/expiries-wait-for-compactions.patch) has the refusal of `CartTend` and the slowing.
 
-**What remains.** The second cause. Usually one node peaks well above the others. Our guess is that it is sent lines by drivers whose own nodes are not behind, so a driver must go by the slowest node that its lines reach.
-The node is also at 94% before anything expires, which leaves no room for a journal at twice its budget.
+We then guessed that drivers sent lines to a node that was behind, and must go by the slowest one. That was wrong too: no refusal could help much while the compactions starved.
 
-**Tests.** `TestFewerLongCartsThanShortOnesExpireAtOnce` for the first cause. `TestACartWaitsToExpireWhileItsLeaderHasNoMemoryForWrites` shows the second, and is expected to fail.
+**Tests.** `TestFewerLongCartsThanShortOnesExpireAtOnce`, `TestCompactionsKeepUpThoughTheyWaitLongForEachTurn` and `TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem`, one for each cause.

@@ -10,4 +10,7 @@
 
 **Cost.** Each sweep passes over all later changes. A reader that is 44 minutes behind an hour's history needs about five sweeps, and not one.
 
-**Not covered.** The span's first range chooses the sweep, and another may have room for less history. The sweeps of a backup are as they were.
+**A later range with less room.** The span's first range chooses the sweep, and went by its own window. It now also goes by the shortest that any neighbour has stated in its heartbeats, unless the reader is beyond that already.
+The test is `TestAReaderThatIsGainingIsNotTrimmedWhereALaterRangeKeepsLess`. A later range cannot shorten a sweep itself, since earlier keys have been given up to its end. Carrying the least window in the cursor would change that format, and would be stale for a reader that returns.
+
+**Not covered.** A short disk on a node that is no neighbour of the first range's leader: `TestKnownIssueAGainingReaderIsTrimmedByARangeThatItsFirstHasNotHeardOf` is expected to fail. The sweeps of a backup are as they were.

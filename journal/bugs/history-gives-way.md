@@ -16,7 +16,11 @@ These are the nodes' peaks under 15 s of values of 1 MiB. With no rule the histo
 We had kept the narrower rule since an idle machine once gave 288 MiB for 256 without it. But on 32 idle cores the peaks were 186 to 191 MiB, far below those at which it acted.
 Sharing each value between its row and its change has not been tried.
 
-**Not fixed.** On a majority of full disks, or of nodes whose compactions are far behind, keeping the history means refusing sales.
+**Mended for compactions.** A majority whose journals were nearly full for half a second lost all of its history. Long carts beside large values did that on nodes of 256 MiB, and so could two nodes that caught up together.
+That rule is gone too. Such a shortage passes in moments, [writes wait for it](../keeping-within-memory.md), and giving up the history only ever halved what they add.
+A leader of 377cd68f still follows the old rule. A newer one ignores what an older node says of its compactions.
+
+**Not fixed.** On a majority of full disks, keeping the history means refusing sales.
 A follower whose history kept breaking warned only once, and now warns again after each `--timeout`. That warning has no test.
 
-**Test.** TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp. TestTheHistoryGivesWayBeforeADiskFills shows what remains.
+**Test.** TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp, TestCompactionsThatAreBehindOnEveryNodeCutNoHistory. TestTheHistoryGivesWayBeforeADiskFills shows what remains.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"log/slog"
 	"runtime"
 	"runtime/debug"
@@ -11,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 
-	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 func TestANodeUsesOnlyTheCoresThatItsMemoryAllows(t *testing.T) {
@@ -92,13 +90,9 @@ func residentBytes(t *testing.T) int64 {
 
 // FitProcess leaves half of the tenth that a node may go over for that overshoot.
 func TestTheSmallestNodeHasRoomForItsCollectorsOvershoot(t *testing.T) {
-	fits := func(m memoryBudget) bool { return m.mostHeap()+m.leastPool()+binaryBytes <= int64(m)/100*105 }
-	if !fits(2 * MinMemoryBytes) {
-		t.Error("a node of twice the least memory has none")
+	for _, m := range []memoryBudget{MinMemoryBytes, 2 * MinMemoryBytes} {
+		if besideHeap := m.mostHeap() + binaryBytes; besideHeap+m.poolShareBeside(besideHeap) > int64(m)/100*105 {
+			t.Errorf("of %d bytes, the heap, the pool and the binary leave none", m)
+		}
 	}
-	var shown error
-	if !fits(MinMemoryBytes) {
-		shown = errors.New("its heap, its pool and its binary leave none")
-	}
-	knownissue.Expect(t, "cores-overrun-memory", shown)
 }

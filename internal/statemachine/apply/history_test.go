@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -34,7 +35,9 @@ type reader struct {
 	ahead        time.Duration
 	betweenPages func() // may be nil
 	// firstWindow, unless it is zero, is that of the range which chooses the sweeps. The node's is then another's.
-	firstWindow time.Duration
+	// That range is told of otherWindows.
+	firstWindow  time.Duration
+	otherWindows []time.Duration
 }
 
 func (n *node) startReader(op command.Op, ahead time.Duration) *reader {
@@ -55,7 +58,7 @@ func (r *reader) sweep() (items []command.Item, _ command.Code) {
 		m := r.owner(call.Key)
 		read := HistoryRead{Now: r.now + r.ahead, Window: r.history, Lineage: r.lineage}
 		if r.firstWindow != 0 {
-			read.Window, read.OtherWindows = r.firstWindow, []time.Duration{time.Second, r.history}
+			read.Window, read.OtherWindows = r.firstWindow, r.otherWindows
 		}
 		page, awaited, _ := m.OpenHistory(call, read)
 		if call.Status == command.Unavailable {
@@ -118,17 +121,23 @@ func holdFor(id string, quantity int64, ttl time.Duration) command.Command {
 	return command.Command{Op: command.Reserve, ID: id, N: quantity, M: ttl.Milliseconds()}
 }
 
-func TestAReaderThatIsGainingIsNotTrimmed(t *testing.T) { gainOnTheWriter(t, 0) }
+func TestAReaderThatIsGainingIsNotTrimmed(t *testing.T) { must(t, gainOnTheWriter(t, 0, false)) }
 
 func TestAReaderThatIsGainingIsNotTrimmedWhereALaterRangeKeepsLess(t *testing.T) {
-	gainOnTheWriter(t, 30*24*time.Hour)
+	must(t, gainOnTheWriter(t, 30*24*time.Hour, true))
 }
 
-func gainOnTheWriter(t *testing.T, firstWindow time.Duration) {
+func TestKnownIssueAGainingReaderIsTrimmedByARangeThatItsFirstHasNotHeardOf(t *testing.T) {
+	knownissue.Expect(t, "gaining-reader-is-trimmed", gainOnTheWriter(t, 30*24*time.Hour, false))
+}
+
+func gainOnTheWriter(t *testing.T, firstWindow time.Duration, isFirstTold bool) error {
 	const keys, eventPeriod = 8, 10 * time.Second
 	n, made, read := newRecordingNode(t), 0, 0
 	r := n.startReader(command.FeedSweep, 0)
-	r.firstWindow = firstWindow
+	if r.firstWindow = firstWindow; isFirstTold {
+		r.otherWindows = []time.Duration{time.Second, n.history}
+	}
 	r.betweenPages = func() { // a page has two events, so the reader is twice as fast as the writer
 		n.now += eventPeriod
 		n.run(fmt.Sprint("k", made%keys), add(fmt.Sprint(made), 1))
@@ -140,9 +149,10 @@ func gainOnTheWriter(t *testing.T, firstWindow time.Duration) {
 	for made-read > keys {
 		items, code := r.sweep()
 		if read += len(items); code != command.OK {
-			t.Fatalf("%v, when it was %v behind", code, time.Duration(made-read)*eventPeriod)
+			return fmt.Errorf("%v, when it was %v behind", code, time.Duration(made-read)*eventPeriod)
 		}
 	}
+	return nil
 }
 
 func TestTheLeaderFiltersAsItReads(t *testing.T) {
