@@ -28,9 +28,9 @@ Each row adds to the one before.
 | **A compaction's turn grows with the journal's excess**, by a step for each 64th of its share, up to 64 | 102% | | |
 | **Endings wait for a full journal**, and the history is kept. The pool gives way to what is resident. | | 116% | 102 to 106% |
 | **The pool also gives way to the live heap's recent peak**, and the heap gets what it frees | 103% | 109% | 104, 114% |
-| **The store's shares leave out the binary's 40 MiB** | 103% | FINAL60 | 93 to 103%, in eight runs |
+| **The store's shares leave out the binary's 40 MiB** | 103% | not run | 93 to 103%, in eight runs |
 
-The first change is the cure. The journal stayed below 47 MiB, so nothing had to be refused, and the stock was free after 50 to 56 s in place of 58 to 71.
+The first change is the cure. The journal stayed below 47 MiB, so nothing had to be refused, and the stock was free after 49 to 56 s in place of 58 to 71.
 A turn is counted in steps and not in time, since the simulator's clock stands still within a task. It is one step until the journal is an eighth over its share, so an ordinary node runs as it did.
 
 The second is the bound for a disk that really is too slow. Writes that begin something are refused at twice the journal's share. Commits, releases, deletes and expiries
@@ -55,7 +55,10 @@ Other loads, at 256 MiB and before the last two changes:
 
 ## What it costs
 
-COST
+- While a journal is over its share, a command can wait behind turns of some milliseconds, where it waited behind one step. The shop's p99 at full size was not measured again.
+- Where the history used to be dropped, writes are refused until the compactions catch up. No run above came to that at 256 MiB.
+- The store's shares are smaller by a sixth at 256 MiB, and by a hundredth at 4 GiB. In 20 s at 128 MiB, 1,640 to 1,660 large values were stored, and 1,280 to 1,380 before.
+- The pool begins to shrink once 61% of 256 MiB is live, or 64% of 4 GiB. More look-ups then read their files.
 
 ## What stays
 
