@@ -3,6 +3,8 @@ package admission
 import (
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 func TestAPauseDoesNotEndARunOfRefusals(t *testing.T) {
@@ -40,5 +42,37 @@ func TestCallsThatKeepExpiringUnreadAreAnOverloadAndOneBurstOfThemIsNot(t *testi
 	}
 	if share := n.limits[Serving].share; share > 2*leastShare {
 		t.Errorf("the bounds have shrunk only to %.2f", share)
+	}
+}
+
+func TestBurstsOfRefusalsProlongAnOverloadOnlyWhileItsBoundsAreTightest(t *testing.T) {
+	for share, want := range map[float64]bool{leastShare: true, 2 * leastShare: false} {
+		l, now := limit{share: share}, time.Duration(0)
+		l.overloadedUntil.Store(int64(staysInForce))
+		for range 10 {
+			for range 3 * linger / samplePeriod {
+				now += samplePeriod
+				l.followRefusals(now, samplePeriod, 0)
+			}
+			l.followRefusals(now, samplePeriod, 1)
+		}
+		if l.overloaded(now) != want {
+			t.Errorf("with %.2f of its bounds, that it is overloaded is %v", share, !want)
+		}
+	}
+}
+
+func TestCallsThatWaitForSlowSyncsLeaveRoomForOthers(t *testing.T) {
+	const waiting = 3 * leastCalls / 2 // of a thousand calls a second
+	for syncTime, want := range map[time.Duration]bool{time.Millisecond: false, 300 * time.Millisecond: true} {
+		n, read := newNode(), arrivalOf(command.StockGet)
+		n.WatchSyncs(func() time.Duration { return syncTime })
+		n.Settle(&Tally{calls: waiting})
+		n.offer(read, waiting)
+		n.main.wait = 3 * target
+		n.offer(read, waiting)
+		if got := n.offer(read, waiting); got != [stages]bool{want, want} {
+			t.Errorf("with syncs of %v, the stages admit %v", syncTime, got)
+		}
 	}
 }
