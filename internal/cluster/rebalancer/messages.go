@@ -138,6 +138,6 @@ func (s *Rebalancer) handle(from keyspace.NodeID, m message) {
 	case missing:
 		s.registrar.suspect(m.node)
 	case lacksLeader:
-		s.leaderless.hear(from, m.rangeID)
+		s.leaderless.hear(m.rangeID)
 	}
 }

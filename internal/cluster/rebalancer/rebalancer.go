@@ -76,6 +76,7 @@ type Host interface {
 	ExpectCalls(perSec float64)
 	Measure(id keyspace.RangeID, done func(middle string, err error))
 	SeekKeys(id keyspace.RangeID, span keyspace.Span, use func(seek func(from string) string), done func(error))
+	AskIfServed(d *keyspace.Descriptor, done func(isServed bool))
 	Verify(id keyspace.RangeID, awaited bool, done func(host.Verdict, error))
 }
 

@@ -40,6 +40,11 @@ func (g *group) probe(d *keyspace.Descriptor, from string, done func(unserved st
 	g.host.probe(d, from, func(unserved string, allServed bool) { g.post(func() { done(unserved, allServed) }) })
 }
 
+// AskIfServed reports whether all of a range's keys can be read. It does not block.
+func (h *Host) AskIfServed(d *keyspace.Descriptor, done func(isServed bool)) {
+	h.probe(d, d.Start, func(_ string, allServed bool) { done(allServed) })
+}
+
 // probe reads once from each range that now has any of d's keys, from one key on. It calls done with the first key that
 // was not served, unless all were.
 func (h *Host) probe(d *keyspace.Descriptor, from string, done func(unserved string, allServed bool)) {
