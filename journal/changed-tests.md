@@ -795,7 +795,7 @@ They now use `delay-mend`, so the command comes first, as their comments say. Th
 | Test | What changed | Why |
 |---|---|---|
 | `TestAFollowerStopsTakingEntriesThatItCannotApply` and `TestAFollowerThatItsRangeNeedsTakesEntriesThatItCannotApply` | Their network loses snapshots. The assertions are the same. | [A shortcut](shortcuts.md) would keep the log from ever growing so large. |
-| `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne` | It is no longer expected to fail, and also compares the replicas. | [The bug is mended](bugs/catching-up-outlasts-a-minute.md) at its size. |
+| `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne` | It is no longer expected to fail, and also compares the replicas. | [The bug is mended](bugs/catching-up-outlasts-a-minute.md) at its size. Another test shows what remains. |
 
 ## With the journal's memory
 

@@ -45,7 +45,7 @@ It skips no change of the descriptor. We first judged that by the last entry tha
 ## Method
 
 Three nodes had one core and 1 GiB each, with 225 million rows and 4,500 carts a second: a quarter of the full size. The log's budget and the chores' bytes were a quarter too. **The disk and the link were not scaled,**
-and other work shared the 32-core EPYC VM and its disk. All runs used one cluster, whose state grew from 2.4 to 4 GB a node. Each figure is one run, and no answer was wrong.
+and other work shared the 32-core EPYC VM and its disk. All runs used one cluster, whose state grew from 2.4 to over 5 GB a node. Each figure is one run, and no answer was wrong.
 
 ```sh
 shop="bin/larch bench --local --cores 1 --memory 1GiB --dir shop --ledger shop.ledger --profile larchmont --keys 225000000
@@ -61,10 +61,38 @@ $shop --reuse --rate 4500 --warmup 8s --duration 280s --fault-for 180s --fault k
 | With long turns too | The same | 28 | 28; 28 |
 | The same | 30 s away, with `--tune follower-patience=5s`, so all by snapshots | 26 | 22; 20 |
 | With all the cures | A rebuild of 3.7 GB | 42 | 32 meanwhile; 24 |
+| The same | 15 minutes away, with 4 GB | 29 | 35; 36 |
+
+Other work then crowded the disk. Commands took up to 6 s in both builds, even while the node was away.
+
+| Build | Event | Ready after, s | The same p99s | Given up afterwards |
+|---|---|--:|--:|--:|
+| Before | 30 s away, all by snapshots | Over 100 | 43; 49 | 94 |
+| With all the cures | The same | 30 | 34; 53 | 0 |
+| Before | A rebuild | Over 170 | 48 meanwhile | 59 |
+| With all the cures | 180 s away | **Over 62** | 41; 82 | **6,078** |
+
+In the last run all three nodes waited for the disk for a third of the time, and 11 shortcuts had arrived after 66 s. We cannot say how much of that wait the shortcuts caused.
+
+## At full size
+
+Three four-core nodes had 18,000 carts a second on a quiet 32-core EPYC VM. They shared one disk, which synced 303 MB a second. The commands are [those of the earlier trials](faults-at-full-size.md#method), and each figure is one run.
+
+**The sitting was spoiled.** We gave the load too little time, and it was cancelled before its end. A first trial was then killed. The ledger counted 2 to 3% of the later answers as wrong, as it must if rows are missing.
+We did not confirm that this explains them all, so the sitting says nothing of correctness. It also has no trial of the earlier build, whose figures are from other sittings.
+
+| Event | Before, s | Now, s | The usual second's p99 while the node was away, and afterwards, ms |
+|---|--:|--:|--:|
+| 45 s away, all by snapshots, with 12 GiB | 80 | 37.5 | 12.5; 18.8 |
+| A rebuild of 13 GiB | 117 | 57.6 | 17.8 meanwhile, where the earlier sitting had 12 |
+| 180 s away | 79 | **Over 65** | 13.4; 18.0, where the earlier sitting had 12 |
+
+Nothing was given up. The first row is at the disk's limit. **We did not trace the last.** Our guess is that the race is no race on one slow disk: the replay's saves and compactions take turns from the copy that will replace them.
+The next thing to try is to stop replaying a range while its shortcut gains on it.
 
 ## What stands in the way
 
-The time is now the state's size over the speed of the link and the disk, whatever the absence. These trials kept five minutes of history, and under an hour's names.
+With snapshots alone, the time is now the state's size over the speed of the link and the disk, whatever the absence. These trials kept five minutes of history, and under an hour's names.
 By arithmetic, a node at this rate with an hour's history and a day's names has about 60 GB, and needs 1 GB a second for a minute. A link of 1 Gbit/s carries 7 GB in that time, so there a long absence still breaks the promise.
 
 With thousands of busy ranges, the apply queues fill before any range has a backlog of 1 MiB. The rest then waits at the leaders, and no shortcut is asked for. We did not run that case.

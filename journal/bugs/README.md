@@ -67,7 +67,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](majority-behind-a-cut.md)
 - [`recover` revived a revoked token](recover-revives-revoked-token.md)
-- [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)
+- [At the peak, a node that was away for minutes can need more than 60 s to catch up](catching-up-outlasts-a-minute.md)
 - [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
 - [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 

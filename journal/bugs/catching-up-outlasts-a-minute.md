@@ -1,4 +1,6 @@
-# At the peak, a node that was away for minutes needed more than 60 s to catch up
+# At the peak, a node that was away for minutes can need more than 60 s to catch up
+
+**Open, and mended in part.**
 
 **How it showed.** [At full size](../faults-at-full-size.md), a node that had been away for 180 s at 18,000 carts a second was ready after 79 s, in one run. It had the log within 10 s, and then kept 3.6 of its four cores busy.
 With `--tune follower-patience=10s`, a node that had been away for 45 s was sent 24 snapshots, 13 GB in all, and was ready after 80 s.
@@ -9,7 +11,8 @@ With `--tune follower-patience=10s`, a node that had been away for 45 s was sent
 
 **Fix.** From format 12, a follower with a long backlog [asks for snapshots in its place](../shortcuts.md), and replays meanwhile. Snapshots wait less, in any format. That page has the measurements.
 
-**What remains.** A node whose state takes over a minute to copy, and whose absence takes over a minute to replay, still needs longer. No test shows that, since it is arithmetic.
+**What remains.** At full size, with three nodes on one disk of 303 MB a second, a node that had been away for 180 s was still not ready after 65 s. We did not trace that. By snapshots alone it took 37.5 s.
+And a node whose state takes over a minute to copy, and whose absence takes over a minute to replay, must need longer. `TestANodeWhoseSnapshotsAreSlowCatchesUpWithinAMinute` is expected to fail.
 
 **Tests.** `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne`, `TestANodeThatRestartsWithItsBacklogInItsLogTakesShortcuts`, `TestATurnCarriesManyChunks`,
 `TestAVoterIsSentFewLargeSnapshotsAtOnceAndNoSmallOneWaitsForThem` and `TestANodeIsGivenNothingToLeadWhileItCatchesUpBySnapshot`. Half of the simulator's seeds ask for a shortcut at any backlog.

@@ -53,8 +53,8 @@ const (
 	// The floors of bytes are byteFloorTimes those of time. Callers that fill the processors leave most of the network
 	// and the disk, and a chore that only copies files takes little else.
 	byteFloorTimes = 4
-	// The kinds that restore a range's copies may move urgentByteTimes as many bytes, since a node must be whole within a
-	// minute. Their link and their disk are guarded by a snapshot's window, and by package diskturns.
+	// The kinds that restore a range's copies may move urgentByteTimes as many bytes, since a node must be whole within
+	// a minute. Their link and their disk are guarded by a snapshot's window, and by package diskturns.
 	urgentByteTimes = 4
 	// A node has callers for callersLinger after it has served callersPerSec commands a second.
 	callersPerSec, callersLinger = 100, time.Second

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -173,6 +174,23 @@ func TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne(t *testing.T) {
 		t.Errorf("after %v away, it was ready in %v", away, took)
 	}
 	w.requireCaughtUp()
+}
+
+// No shortcut arrives in time, as on a slow disk or a narrow link.
+func TestANodeWhoseSnapshotsAreSlowCatchesUpWithinAMinute(t *testing.T) {
+	t.Parallel()
+	const period, away, promised = 100 * time.Millisecond, 3 * time.Minute, time.Minute
+	w := newSlowFollower(t, 64<<20, 2*period)
+	w.loseSnapshots()
+	took := w.returnAfter(period, away)
+	if took > away {
+		t.Fatalf("it is slower than replaying alone: it was ready in %v", took)
+	}
+	var late error
+	if took > promised {
+		late = fmt.Errorf("after %v away, it was ready in %v", away, took)
+	}
+	knownissue.Expect(t, "catching-up-outlasts-a-minute", late)
 }
 
 func TestANodeThatRestartsWithItsBacklogInItsLogTakesShortcuts(t *testing.T) {
