@@ -332,6 +332,9 @@ func (r *run) inspect() {
 		r.Failf("%w", err)
 	}
 	if r.feed != nil {
+		// The counts must stand still, and a request that has been held up may change them as late as it comes.
+		r.Run(max(r.Net.LastRequest-r.Now(), 0))
+		r.awaitExpiry()
 		r.feed.finish()
 	}
 	if r.Config.Host.IDWindow < time.Minute && r.Chance(0.5) {
