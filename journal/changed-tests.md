@@ -797,8 +797,10 @@ The review did not read the deleted tests of the Go client's former cart API, th
 
 ## Scenarios that raced the mend
 
-`recover-sells-once`, `recover-mends-after-a-recount` and `recover-completes-a-sale` sent a command within 20 ms of the mend's start, and what the mend reported flipped with any change of the random draws.
+`recover-sells-once` and `recover-mends-after-a-recount` sent a command within 20 ms of the mend's start, and what the mend reported flipped with any change of the random draws.
 They now use `delay-mend`, so the command comes first, as their comments say. The first therefore reports a line of 0 where it had 3, and the second shows its stock-take's `TRYAGAIN`. All counts are as before.
+
+In one story of `recover-completes-a-sale`, the mend raced a record's own check. It now waits 5 s for that. An independent review calls this slightly weaker, since the other order is no longer run, and found that it ends with the same counts.
 
 ## With shortcuts
 

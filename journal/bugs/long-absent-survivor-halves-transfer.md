@@ -9,6 +9,8 @@
 **What was tried.** [The ticks now stand still](old-folder-lets-ticks-run.md) while a range has no majority, which mends a recovery that only comes late.
 But here the range kept its majority throughout, so [nothing is left to find](../forks-and-the-mend.md#what-stays).
 To stop the ticks for any absent replica would keep all ids for as long as a machine is dead.
-Nor can `larch recover` say when its list is incomplete: a survivor whose last entry is a day old may as well have followed an idle range. It calls all those keys at risk in either case.
+`larch recover` calls all those keys at risk, but does not say that its list of carts is incomplete.
+
+An independent review does not accept that nothing can be done. Where the history outlasts the id window, it still names the transfer. And a survivor's heartbeats could tell an absence from an idle range, which would allow a warning. Neither is built.
 
 **Test.** The scenario `known-issue-long-absent-survivor-halves-transfer` is expected to fail.

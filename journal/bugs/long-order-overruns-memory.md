@@ -18,6 +18,9 @@ A receipt used to last exactly as long as its record. Now it lasts for the id wi
 | Keep only a digest for good, and a sale's lines for a window | A long-lived cart could no longer be mended, and the number of receipts would still be unbounded. |
 | Read the receipts in batches, within the one entry | The entry's own writes are most of the memory. |
 
+**A regression on the way.** A restore turns a range's clock back by up to 99 ms. An independent review restored to a moment amid the steps, and the record was then dated before some receipts.
+22 of 72 new orders under such names got `OK` for part sales that sold nothing. The record is now dated at the end of its tenth of a second; see `TestALongOrderIsDatedNoEarlierThanItsReceiptsThoughTheClockIsTurnedBack`.
+
 **What stays.** A name that has no cart, but receipts of refused sales, has them all dated in one entry when a cart takes it. Each has a few bytes besides the name.
 
 **Tests.** `TestTheEndingOfALongOrderTakesNoMoreMemoryThanThatOfAShortOne`, and `TestALongOrderOutlastsItsReceiptsHoweverLateTheyAreDated` with a split and a crash between the steps.

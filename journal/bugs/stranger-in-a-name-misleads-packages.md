@@ -8,6 +8,6 @@
 
 **Fix.** It asks every host, and refuses if any two are of different clusters. A connection that meets another cluster goes on to the name's next address.
 
-**What stays.** A stranger is believed if it is the only host of its name to answer within half a second.
+At first one host's greeting still counted for its whole name, so a second review had a stranger believed while the three were paused. As in the Go client, a name is now a cluster's only if half of its hosts are.
 
-**Tests.** `test_a_stranger_among_the_addresses_of_a_name_gets_no_command`, and its like in JavaScript.
+**Tests.** `test_a_stranger_among_the_addresses_of_a_name_gets_no_command`, `test_one_host_of_a_name_is_not_believed_for_its_silent_others`, and their like in JavaScript.

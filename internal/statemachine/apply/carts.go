@@ -121,7 +121,7 @@ func (m *Machine) storeCart(name string, waiter *command.Call) error {
 	case string(s.encoded) == string(s.stored) && !r.Void(): // a void one must outlast its newest receipt
 	case !listed:
 		if r.Finished() {
-			m.dedup.Put(m.name, s.encoded)
+			m.putFinished(r.HasReceipts)
 			m.dedup.NoteNew(m.name)
 		} else if r.HasReceipts { // there is no cart, but one that takes this name must find them
 			void := carts.Record{HasReceipts: true}

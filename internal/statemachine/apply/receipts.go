@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/dedup"
+	"github.com/larchkv/larch/internal/storage/calendar"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -145,6 +146,16 @@ func (m *Machine) moveReceipts(cart string, r *carts.Record, isLive bool) (err e
 		r.UndatedFrom, err = m.redateReceipts(cart, "", isLive, math.MaxInt)
 	}
 	return err
+}
+
+// putFinished moves the record that was encoded last to the dedup table. One with receipts is dated at the end of the
+// clock's Grain, since a merge or a restore may have turned the clock back within that since some were dated.
+func (m *Machine) putFinished(hasReceipts bool) {
+	if hasReceipts && m.meta.Format >= formats.V12 {
+		m.dedup.PutAt(m.name, m.carts.encoded, calendar.Round(m.meta.Clock))
+	} else {
+		m.dedup.Put(m.name, m.carts.encoded)
+	}
 }
 
 // Together with one more receipt, or with the cart's record, a change stays within statedb.MaxChangeBytes.

@@ -10,6 +10,8 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/calendar"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // switchedToFormat10 switches all of the node's ranges.
@@ -155,6 +157,22 @@ func TestALongOrderOutlastsItsReceiptsHoweverLateTheyAreDated(t *testing.T) {
 		n.expectOfCart("order", withLines(command.CartSell, 2+i, lot...), "NOHOLD")
 	}
 	n.expectReplayToAgree()
+}
+
+func TestALongOrderIsDatedNoEarlierThanItsReceiptsThoughTheClockIsTurnedBack(t *testing.T) {
+	n := newNode(t, 1<<20).switchedTo(formats.V12)
+	n.longOrder(20)
+	m := n.owner("order")
+	n.pass(calendar.Round(m.meta.Clock) - m.meta.Clock + calendar.Grain/2)
+	n.expectOfCart("order", command.Command{Op: command.CartRelease}, "0")
+	m.meta.Clock = calendar.Round(m.meta.Clock) - calendar.Grain + time.Millisecond // as a restore does
+	n.tendWhileDue("order", 100)
+	record, err := m.dedup.Find(statedb.CartName(nil, "order"))
+	must(t, err)
+	receipt, err := m.dedup.Find(statedb.SaleName(nil, "order", 2))
+	if must(t, err); record.Payload == nil || receipt.Payload == nil || record.Timestamp < receipt.Timestamp {
+		t.Errorf("the record is dated %v, and its first receipt %v", record.Timestamp, receipt.Timestamp)
+	}
 }
 
 func TestTheMendListsOneKeysSalesOfALongOrderInPagesOfBoundedWork(t *testing.T) {

@@ -212,6 +212,17 @@ class PythonTest(unittest.TestCase):
             with larchkv.Client(f"node.test:{port}", timeout=60, cluster_id=cluster_id) as larch:
                 self.assertEqual(larch.stock_get(self.key).on_hand, 0)
 
+    def test_one_host_of_a_name_is_not_believed_for_its_silent_others(self) -> None:
+        found = [(0, 0, 0, "", (ip, 0)) for ip in ("127.0.0.1", "127.0.0.3", "127.0.0.4")]
+        look_up = socket.getaddrinfo
+
+        def resolver(host: str, *more: Any, **options: Any) -> Any:
+            return found if host == "node.test" else look_up(host, *more, **options)
+
+        self.enterContext(unittest.mock.patch("socket.getaddrinfo", resolver))
+        with larchkv.Client(f"node.test:{ADDRESSES.rpartition(':')[2]}", timeout=1) as larch:
+            self.assertRaises(larchkv.NotAppliedError, larch.stock_get, self.key)
+
     def test_a_silent_address_of_a_name_is_passed_over(self) -> None:
         port = int(ADDRESSES.rpartition(":")[2])
         open_socket, tried = _blocking_io._connect_socket, []

@@ -44,6 +44,11 @@ function parseAddresses(addresses: string | readonly string[]): [Address, ...Add
   return [first, ...rest];
 }
 
+/** Names one of the hosts at an address. */
+function labelOf({text, host}: Address, ip: string): string {
+  return ip === host ? text : `${text} at ${ip}`;
+}
+
 /** Says why a node could not be used. A `NotAppliedError` may pass, and any other needs somebody to mend it. */
 export function describeFailure(address: Address, cause: unknown): LarchError {
   if (cause instanceof LarchError) return cause;
@@ -131,19 +136,18 @@ export class Nodes {
         const earlier = answers.get(address);
         if (!earlier || earlier instanceof NotAppliedError) answers.set(address, describeFailure(address, error));
       };
-      const askHost = async (address: Address, ip: LookupAddress, label: string) => {
+      const askHost = async (address: Address, ip: LookupAddress) => {
         const [link, greeting] = await this.#connect(address, limits, ["nodes"], [ip]);
         link.connection.retire();
         answers.set(address, greeting);
-        clusters.set(label, greeting.clusterId);
+        clusters.set(labelOf(address, ip.address), greeting.clusterId);
         if (2 * greeted.add(address).size > this.addresses.length) {
           grace ??= setTimeout(stopWaiting, Math.min(SURVEY_GRACE_MS, limits.patienceMs));
         }
       };
       const ask = async (address: Address) => {
         const ips = await this.#lookUp(address, limits);
-        const labelOf = (ip: LookupAddress) => (ips.length > 1 ? `${address.text} at ${ip.address}` : address.text);
-        await Promise.all(ips.map(ip => askHost(address, ip, labelOf(ip)).catch(fail(address))));
+        await Promise.all(ips.map(ip => askHost(address, ip).catch(fail(address))));
       };
       void Promise.all(this.addresses.map(address => ask(address).catch(fail(address)))).then(stopWaiting);
     });
@@ -167,7 +171,7 @@ export class Nodes {
       const kind = [UnauthenticatedError, NotAppliedError].find(k => kinds.includes(k)) ?? kinds[0] ?? NotAppliedError;
       throw new kind(problems.map(problem => problem.message).join("; "));
     }
-    const unknown = this.#clusterId ? [] : this.#unknownTo(found);
+    const unknown = this.#clusterId ? [] : this.#unknownTo(found, clusters);
     if (2 * unknown.length >= this.addresses.length) {
       throw new NotAppliedError(
         `${chosen.address.text} is of cluster ${chosen.clusterId}, which may be a stranger: it has no node at ` +
@@ -184,12 +188,15 @@ export class Nodes {
    * A cluster is believed only if most addresses are its own: they say so, or it lists them among its nodes'. So a lone
    * survivor is believed, since it knows the dead, and a stranger is not. This returns the other addresses.
    */
-  #unknownTo(found: (Greeting & {address: Address})[]): Address[] {
+  #unknownTo(found: Greeting[], greeted: Map<string, string>): Address[] {
     const listed = new Set(found.flatMap(node => node.nodes));
-    const isListed = ({host, port}: Address) => [host, ...this.#names.known(host)].some(
-      name => listed.has(name.includes(":") ? `[${name}]:${port}` : `${name}:${port}`),
-    );
-    return this.addresses.filter(address => !found.some(node => node.address === address) && !isListed(address));
+    const isListed = (host: string, port: number) => listed.has(host.includes(":") ? `[${host}]:${port}` : `${host}:${port}`);
+    return this.addresses.filter(address => {
+      const known = this.#names.known(address.host), ips = known.length > 0 ? known : [address.host];
+      const own = ips.filter(ip => greeted.has(labelOf(address, ip)) || isListed(ip, address.port));
+      // A name is the cluster's if half of its hosts are, since it may be of one machine with two addresses.
+      return !isListed(address.host, address.port) && 2 * own.length < ips.length;
+    });
   }
 
   /** Follows an attempt through a node that has not ended a command with these keys. */

@@ -7,13 +7,16 @@ import {once} from "node:events";
 import {createRequire} from "node:module";
 import {connect, createServer as createPlainServer} from "node:net";
 import {pipeline} from "node:stream";
-import {test} from "node:test";
+import {after, test} from "node:test";
 import {createServer} from "node:tls";
 import {runInNewContext} from "node:vm";
-import {Client, commands, InvalidError, OtherClusterError} from "larchkv";
+import {Client, commands, InvalidError, NotAppliedError, OtherClusterError} from "larchkv";
 
 const addresses = process.env.SDK_ADDRESSES;
 const larch = new Client(addresses); // It is never closed, and must not keep the process running.
+// The tests' own sockets do not keep it running either, so this must while a test waits only for one of those.
+const running = setInterval(() => undefined, 1000);
+after(() => clearInterval(running));
 
 test("bad input is refused before anything is sent", async () => {
   const mistakes = [
@@ -140,4 +143,10 @@ test("a stranger among the addresses of a name gets no command", async t => {
     told.close();
   }
   assert.ok(refusals > 0);
+});
+
+test("one host of a name is not believed for its silent others", async t => {
+  const found = ["127.0.0.1", "127.0.0.3", "127.0.0.4"].map(address => ({address, family: 4}));
+  t.mock.method(dns, "lookup", (_host, _options, done) => setImmediate(done, null, found));
+  await assert.rejects(new Client(`node.test:${addresses.split(":").at(-1)}`, {timeoutMs: 1000}).stockGet("k"), NotAppliedError);
 });

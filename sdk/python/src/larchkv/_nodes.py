@@ -39,6 +39,7 @@ class Greeting(NamedTuple):
 
 
 Answers = dict[Address, Greeting | LarchError]
+Clusters = dict[tuple[Address, str], int]  # By an address, and one of its IP addresses.
 
 
 def parse_addresses(addresses: str | Sequence[str]) -> list[Address]:
@@ -148,13 +149,13 @@ class Nodes:
         if problem := await self._runtime.shield(ask_and_choose()):
             raise problem
 
-    async def _ask_all(self, patience: float, deadline: float) -> tuple[Answers, dict[str, int]]:
+    async def _ask_all(self, patience: float, deadline: float) -> tuple[Answers, Clusters]:
         """Returns each address's best answer, and the cluster of every host that has greeted. A name may have many."""
         answers: Answers = {}
-        clusters: dict[str, int] = {}
+        clusters: Clusters = {}
         grace = min(SURVEY_GRACE, patience)
 
-        async def ask_host(address: Address, ip: str, label: str) -> bool:
+        async def ask_host(address: Address, ip: str) -> bool:
             """Reports whether it has greeted."""
             try:
                 link, greeting = await self._connect(address, patience, deadline, b"nodes", ips=[ip])
@@ -164,7 +165,7 @@ class Nodes:
                 answers.setdefault(address, error)
                 return False
             link.connection.abort()
-            clusters[label], answers[address] = greeting.cluster_id, greeting
+            clusters[address, ip], answers[address] = greeting.cluster_id, greeting
             return True
 
         async def ask(address: Address) -> bool:
@@ -174,19 +175,16 @@ class Nodes:
             except FAILURES as failure:
                 answers[address] = describe_failure(address, failure)
                 return False
-            labels = {ip: f"{address} at {ip}" if len(ips) > 1 else str(address) for ip in ips}
-            await self._runtime.run_together(
-                [functools.partial(ask_host, address, *host) for host in labels.items()], grace
-            )
+            await self._runtime.run_together([functools.partial(ask_host, address, ip) for ip in set(ips)], grace)
             return 2 * sum(isinstance(answer, Greeting) for answer in answers.copy().values()) > len(self.addresses)
 
         await self._runtime.run_together([functools.partial(ask, address) for address in self.addresses], grace)
         return answers.copy(), clusters.copy()  # A job that was left behind may still write to the originals.
 
-    def _choose_cluster(self, answers: Answers, clusters: dict[str, int]) -> None:
+    def _choose_cluster(self, answers: Answers, clusters: Clusters) -> None:
         greetings = {address: answer for address, answer in answers.items() if isinstance(answer, Greeting)}
         if len(set(clusters.values())) > 1:
-            found = ", ".join(f"{host} is of {cluster:x}" for host, cluster in clusters.items())
+            found = ", ".join(f"{address} at {ip} is of {cluster:x}" for (address, ip), cluster in clusters.items())
             raise OtherClusterError(
                 f"the addresses belong to different clusters: {found}; mend them, or give cluster_id"
             )
@@ -196,23 +194,25 @@ class Nodes:
             kind = next((k for k in (UnauthenticatedError, NotAppliedError) if k in kinds), kinds[0])
             raise kind("; ".join(map(str, problems)))
         if self._cluster_id is None:
-            self._check_majority(greetings)
+            self._check_majority(greetings, clusters)
         self.preferred = next(address for address in self.addresses if address in greetings)
         self._cluster_id = greetings[self.preferred].cluster_id
         self.surveyed = True
 
-    def _check_majority(self, greetings: dict[Address, Greeting]) -> None:
+    def _check_majority(self, greetings: dict[Address, Greeting], greeted: Clusters) -> None:
         """Believes a cluster only if most addresses are its own: they say so, or it lists them among its nodes'.
 
         So a lone survivor is believed, since it knows the dead, and a stranger is not.
         """
         listed = {node for greeting in greetings.values() for node in greeting.nodes}
 
-        def is_listed(address: Address) -> bool:
-            hosts = [address.host, *self._names.known(address.host)]
-            return any(str(Address(host, address.port)) in listed for host in hosts)
+        def is_own(address: Address) -> bool:
+            """A name is if half of its hosts are, since it may be of one machine with two addresses."""
+            ips = self._names.known(address.host) or [address.host]
+            own = [ip for ip in ips if (address, ip) in greeted or str(Address(ip, address.port)) in listed]
+            return str(address) in listed or 2 * len(own) >= len(ips)
 
-        unknown = [str(a) for a in self.addresses if a not in greetings and not is_listed(a)]
+        unknown = [str(address) for address in self.addresses if not is_own(address)]
         if 2 * len(unknown) >= len(self.addresses):
             address, greeting = next(iter(greetings.items()))
             raise NotAppliedError(
