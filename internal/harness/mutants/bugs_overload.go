@@ -9,7 +9,7 @@ var _ = register([]bug{
 		{"multiraft/admission/limit.go", " && int64(backlogMillis) <= b.backlogMillis", ""},
 	}},
 	{name: "pause-passes-for-overload", unit: "multiraft/admission", edits: []edit{
-		{"multiraft/admission/limit.go", "if l.queue.isCatchingUp() &&", "if false &&"},
+		{"multiraft/admission/limit.go", "if !l.queue.isCatchingUp() ||", "if true ||"},
 	}},
 	{name: "busy-range-stays-with-raft", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/proposer.go", " || r.leaderFast.awaitsCommit()", ""},

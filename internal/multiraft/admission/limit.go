@@ -207,7 +207,7 @@ func (l *limit) boundsFor(standing reading, excused time.Duration, isOverloaded 
 	work := time.Duration(float64(leastWork) * max(0, 1-standing.followersLag/l.floorEndsAt))
 	// A queue for the disk is work in hand, however few calls are in it.
 	floor := max(leastCalls, rate*(work-standing.diskWait).Seconds())
-	// Calls that wait for syncs are no work in hand. If they filled the bound, the rate would fall, and the floor with it.
+	// Calls that wait for syncs are no work in hand. If they filled the bound, the rate and the floor would fall.
 	syncing := min(rate*(syncsPerWrite*standing.syncTime).Seconds(), float64(standing.callsInRanges))
 	calls := int64(max(floor+syncing, l.share*l.queue.ceiling()) + l.queue.usualCallsIn(excused))
 	patience := time.Duration(l.share*float64(mostPatience)) + excused

@@ -28,8 +28,8 @@ func (r *Router) askWhoLeads(w *work, a *attempt) {
 	silentSince := max(a.sent, n.window.answeredAt)
 	switch {
 	case to == nil || to.IsDirectory() || a.Forward: // the node was not asked as the leader of a user's key
-	case a.large > 0: // a large value explains the silence
 	case n.jammed(now) || now-silentSince < n.silenceLimit():
+	case a.large > 0 || r.isArriving(n): // a large value explains the silence
 	case to.served != n.id && to.servedAt > silentSince:
 		n.deposed, n.avoided, n.heard = true, true, n.window.answeredAt
 	case now >= n.probeAt:
@@ -40,6 +40,12 @@ func (r *Router) askWhoLeads(w *work, a *attempt) {
 			}
 		}
 	}
+}
+
+// isArriving reports whether a node's link is in the middle of a message from it.
+func (r *Router) isArriving(n *node) bool {
+	_, arrivingBytes := r.cfg.Links.(Narrow).Progress(n.id)
+	return arrivingBytes > 0
 }
 
 // cannotCrossInTime reports whether the copy that is out on a jammed link, or its answer, is too large for the rate of
