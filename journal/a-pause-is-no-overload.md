@@ -62,6 +62,7 @@ The first node to pause among steady ones is rightly found slow, and comes back 
 ## The gauge
 
 The quick rise of a node with idle processors is deleted. It had been added because spells of 30 s lowered every level, and they no longer lower any.
+That was wrong: [real spells are longer](bugs/shared-machines-pile-up-leaderships.md), and the rise is back for when a neighbour is pressed.
 A review proposed a minute's patience. With 35 s, a weak node still finds its share within the minute. **The cost** is that it is overloaded for 25 s longer.
 A second try when the neighbours are pressed was kept: it is made once, and a relapse doubles the hold. Relief of a pressed node was free, and may now overdraw the budget once.
 

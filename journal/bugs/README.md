@@ -29,6 +29,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 
 - [A recovery from a survivor that had been behind for an id window can leave half a transfer, unlisted](long-absent-survivor-halves-transfer.md)
 - [The mend makes a lost sale on top of a stock-take that a woken leader had logged](mend-lowers-unconfirmed-stock-take.md)
+- [On shared machines, leaderships piled up on nodes that could not serve them](shared-machines-pile-up-leaderships.md)
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)

@@ -98,7 +98,9 @@ type Outcome struct {
 // Gauge finds a node's capacity by feedback. It is pure, and the zero Gauge is that of a healthy node.
 //
 // A node that has been relieved always looks well, so looking well is no reason to give it the same load again. Its
-// level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold.
+// level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold. But it does not
+// keep idle processors from a neighbour that is pressed. Otherwise spells of stolen time that strike every node in turn
+// would lower most levels, and leave the rest to carry the cluster.
 type Gauge struct {
 	cores int
 	level float64
@@ -110,6 +112,7 @@ type Gauge struct {
 	hold, riseAt time.Duration
 	isRising     bool // the hold is over, so a step down is a relapse
 
+	room       room
 	withdrawal withdrawal
 	// The node does not withdraw before staysUntil, since its last withdrawal turned out to be a mistake.
 	staysUntil time.Duration
@@ -134,6 +137,7 @@ func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
 			g.cutAt = now + g.patience(now)
 		}
 		g.pressedUntil = now + pressureLasts
+		g.room.notePressed(now, s.Occupied)
 	}
 	switch {
 	case g.withdrawal.cause != "":
@@ -205,12 +209,15 @@ func (g *Gauge) lower(now time.Duration, by float64) {
 	}
 	g.level, g.hold, g.isRising = max(g.level*by, leastLevel), max(g.hold, firstHold), false
 	g.settlesAt, g.cutAt, g.riseAt = now+firstCutAfter, now+nextCutAfter, now+g.hold
+	g.room.noteLowered(now)
 }
 
 func (g *Gauge) recover(now time.Duration, s Signs) {
 	// If the others are pressed in its stead, a node tries again at once, unless a second try has failed already.
 	mayRetry := s.isMostlyPressed() && g.hold == firstHold && !g.isRising && now >= g.pressedUntil+nextCutAfter
-	switch {
+	switch rise := g.room.rise(now, s.Occupied); {
+	case g.level < 1 && rise > 1 && s.pressed > 0:
+		g.level = min(g.level*rise, 1)
 	case g.level < 1 && (now >= g.riseAt || mayRetry):
 		g.level, g.riseAt, g.isRising = min(g.level/step, 1), now+riseEvery, true
 	case g.level == 1 && now >= g.riseAt+g.hold:

@@ -237,3 +237,19 @@ func TestANodeThatIsSlowBeforeItLeadsAnythingLosesNoCapacity(t *testing.T) {
 		t.Errorf("its outcome is %+v", o)
 	}
 }
+
+// The host of each machine in turn takes most of its processors, for long enough to lower its level.
+func TestANodeWithIdleProcessorsRisesWhenANeighbourIsPressed(t *testing.T) {
+	g := newGroup(300, 100, 100, 100, 100, 100, 100)
+	g.occupied = func(node int) float64 { return min(1, 1-g.limits[node]/200+g.led(node)/200) } // following takes half
+	for spell := range 5 {
+		g.limits[spell] = 20
+		g.run(70 * time.Second)
+		g.limits[spell] = 100
+		for earlier := range spell {
+			if level := g.outcomes[earlier].Level; level < step {
+				t.Errorf("after spell %d, node %d is still at %.2f", spell, earlier, level)
+			}
+		}
+	}
+}

@@ -72,6 +72,12 @@ const (
 	Pressed               // it is refusing commands, or answering late for its load
 )
 
+// IsPressed reports whether an encoded Load is that of a node that is Pressed.
+func IsPressed(encoded string) bool {
+	load, _ := ParseLoad(encoded)
+	return load.Strain == Pressed
+}
+
 // Totals returns l without its Shares.
 func (l Load) Totals() Load {
 	l.Shares = nil

@@ -60,8 +60,7 @@ func (r *receiver) prepare(id keyspace.RangeID, as role) (ready bool) {
 func (r *receiver) isStopping(id keyspace.NodeID) bool { return r.cfg.Liveness.Get(id).Leaving }
 
 func (r *receiver) isPressed(id keyspace.NodeID) bool {
-	load, _ := placement.ParseLoad(r.cfg.Liveness.Get(id).Load)
-	return load.Strain == placement.Pressed
+	return placement.IsPressed(r.cfg.Liveness.Get(id).Load)
 }
 
 // isForBalance reports whether a leadership is offered only for the sake of balance, and so must be paid for.

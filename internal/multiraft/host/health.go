@@ -26,6 +26,11 @@ func (h *Host) Health() health.State {
 // Health implements replica.Host.
 func (g *group) Health() health.State { return g.host.Health() }
 
+// IsPressed implements replica.Host.
+func (g *group) IsPressed(node keyspace.NodeID) bool {
+	return g.host.cfg.IsPressed != nil && g.host.cfg.IsPressed(node)
+}
+
 // HomeRank implements replica.Host.
 func (g *group) HomeRank(node keyspace.NodeID) int { return g.host.cfg.HomeRank(g.desc.Load(), node) }
 

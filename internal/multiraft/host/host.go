@@ -59,6 +59,8 @@ type Config struct {
 	WallMillis func() int64
 	// HomeRank is as in directory.Fleet. It must not block.
 	HomeRank func(*keyspace.Descriptor, keyspace.NodeID) int
+	// IsPressed is as in replica.Host, or nil. It must not block.
+	IsPressed func(keyspace.NodeID) bool
 	// CPUTime returns the processor time that the process has used. It must not block.
 	CPUTime func() time.Duration
 	// Slow says why the node has given up leading for being slow, if it has. It must not block.

@@ -42,7 +42,7 @@ type node struct {
 
 	cutOff, syncsHeld, appliesHeld bool
 
-	stalled, full, leaving, fetchesHeld, losesEntries bool
+	stalled, full, leaving, pressed, fetchesHeld, losesEntries bool
 
 	suspicious    bool // it takes the others for dead, and they do not notice
 	needsSnapshot bool
@@ -331,6 +331,8 @@ func (n *node) Format() formats.Version { return formats.Latest }
 func (n *node) HistoryWindow() time.Duration { return 0 }
 func (n *node) Reroute([]*command.Call)      {}
 func (n *node) StepBy(time.Duration)         {}
+
+func (n *node) IsPressed(id keyspace.NodeID) bool { return n.group.nodes[id-1].pressed }
 
 func (n *node) HomeRank(keyspace.NodeID) int { return 0 }
 

@@ -36,6 +36,8 @@ type Host interface {
 	Replicated() bool
 	// HomeRank is lower for the nodes from which the range's rule had rather have it led. It is only a preference.
 	HomeRank(keyspace.NodeID) int
+	// IsPressed reports whether a neighbour says that it has more load than it can serve.
+	IsPressed(keyspace.NodeID) bool
 	// Health is this node's.
 	Health() health.State
 	// IsHandingOver reports whether the node is stopping, and is still choosing and preparing its ranges' next leaders.

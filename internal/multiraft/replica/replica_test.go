@@ -104,6 +104,16 @@ func TestALeavingLeaderDoesNotSpoilItsSuccessorsElection(t *testing.T) {
 	}
 }
 
+func TestAnAilingLeaderSparesAPressedVoter(t *testing.T) {
+	for pressed, heir := range map[int]int{1: 2, 2: 1} {
+		g := newGroup(t, Settings{}, 3, 0)
+		g.nodes[pressed].pressed, g.nodes[0].leaving = true, true
+		if g.run(2 * time.Second); g.nodes[heir].leadership == nil {
+			t.Errorf("n%d is pressed, and n%d does not lead", pressed+1, heir+1)
+		}
+	}
+}
+
 func TestReadsWaitFromWhenASplitIsProposed(t *testing.T) {
 	g := newGroup(t, Settings{}, 3, 0)
 	leader := g.nodes[0]

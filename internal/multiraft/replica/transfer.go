@@ -78,7 +78,7 @@ func (l *leadership) beginTransfer(f *follower) {
 }
 
 // seekTransferee passes the leadership on if this node is ailing, to the healthier follower that is nearest to the
-// range's home. Among equals, the order differs from range to range.
+// range's home, and then to one that is not pressed. Among equals, the order differs from range to range.
 func (l *leadership) seekTransferee() {
 	r, own := l.r, l.r.host.Health()
 	if !own.Ailing() || !own.Stalled && r.host.IsHandingOver() {
@@ -87,7 +87,7 @@ func (l *leadership) seekTransferee() {
 	var best *follower
 	for i := range l.followers {
 		f := &l.followers[(i+int(r.desc.ID%8))%len(l.followers)]
-		if l.isHealthier(f, own) && l.eligible(f) && (best == nil || r.host.HomeRank(f.Node) < r.host.HomeRank(best.Node)) {
+		if l.isHealthier(f, own) && l.eligible(f) && (best == nil || l.isBetterHeir(f, best)) {
 			best = f
 		}
 	}
@@ -99,6 +99,14 @@ func (l *leadership) seekTransferee() {
 	} else if l.transferring() {
 		r.event(observe.TransferForAilment)
 	}
+}
+
+func (l *leadership) isBetterHeir(f, than *follower) bool {
+	host := l.r.host
+	if rank, other := host.HomeRank(f.Node), host.HomeRank(than.Node); rank != other {
+		return rank < other
+	}
+	return host.IsPressed(than.Node) && !host.IsPressed(f.Node)
 }
 
 // isHealthier reports whether a follower's node is free of what ails this one. The ailments count in this order: unfit,

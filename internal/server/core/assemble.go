@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/leadership"
 	"github.com/larchkv/larch/internal/cluster/loan"
+	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/cluster/readiness"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/cluster/ticker"
@@ -157,8 +158,9 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Slow: m.Governor.Slow, HasDeadLink: m.hasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Compatriots: m.compatriots, Admission: m.Admission,
-		HomeRank: func(d *keyspace.Descriptor, id keyspace.NodeID) int { return m.Directory.Fleet().HomeRank(d, id) },
-		Abreast:  m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
+		HomeRank:  func(d *keyspace.Descriptor, id keyspace.NodeID) int { return m.Directory.Fleet().HomeRank(d, id) },
+		IsPressed: func(id keyspace.NodeID) bool { return placement.IsPressed(m.Liveness.Get(id).Load) },
+		Abreast:   m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		RangeBefore: m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
