@@ -29,6 +29,8 @@ In 12 s, 0.97 to 1.13 million commands were answered and 324,000 to 718,000 atte
 | The first four, and the throttle below | 10,000 | 682, 501, 450 | 99, 136, 10 |
 | All | 10,000 | 377, 446, 447 | 42, 48, 28 |
 
+In a later turn of 12 s each, this build answered 574,000 and 520,000, and had 12,000 and 21,000 timeouts. The build before answered 605,000 with 593,000 timeouts, and 377cd68f 558,000 with 5,000.
+
 **What remains.** More attempts time out than on 377cd68f. A node finds an overload only after 200 ms of refusals, and excuses arrears until then. That is the price of refusing nothing after a mere pause.
 
 **What failed.** Limiting a router's open calls when a second pause comes before the queue has cleared, or by 377cd68f's rule, left 81,000 to 437,000 timeouts. The limit is never below 8,192 calls, and a pause raises what counts as prompt.
