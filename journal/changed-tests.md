@@ -779,6 +779,16 @@ The review did not read the deleted tests of the Go client's former cart API, th
 |---|---|---|
 | `TestAWriteThatReachedNoNodeIsNotInDoubt` | After the nodes are killed, the client gets a second and three turns of its event loop, where it had one turn. The assertion is the same. | On a crowded machine, TypeScript once ended as unknown. By reading, it had written to a connection whose close it had yet to see, for which that is the right answer. |
 
+## With the tags of carts
+
+| Test | What changed | Why |
+|---|---|---|
+| The range that the tests in `cartdriver/docket_test.go` survey | It heeds a survey's beginning and its limit, as a real one does. | [Surveys go on from one another](indexes-of-carts.md). |
+| `TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed` | It is now `…IsFoundOnceAndSettledOnce`, and bounds what the surveys find, in place of how many they are. | A survey no longer reads the whole range, so many small ones cost no more than a few. |
+| `TestDocketsThatAreCutToShareMemoryLoseNoExpiry` | Its keys are due after 1.5 s, where it was 5. | A new leader first looks 3 s ahead, so the docket that was to be cut stayed empty. A mutant showed that. |
+| `TestAHoldFromBeforeTheUpgradeIsAttendedTo` | It takes the count of short keys from the machine. The assertion is the same. | A survey no longer counts. |
+| `tendWhileDue` | Its survey's limit is 100, where it was 10. | With a limit under 16, any page that is long overdue is left to the survey of the backlog. |
+
 ## With hiccups and overloads
 
 | Test | What changed | Why |
@@ -795,7 +805,7 @@ They now use `delay-mend`, so the command comes first, as their comments say. Th
 | Test | What changed | Why |
 |---|---|---|
 | `TestAFollowerStopsTakingEntriesThatItCannotApply` and `TestAFollowerThatItsRangeNeedsTakesEntriesThatItCannotApply` | Their network loses snapshots. The assertions are the same. | [A shortcut](shortcuts.md) would keep the log from ever growing so large. |
-| `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne` | It is no longer expected to fail, and also compares the replicas. | [The bug is mended](bugs/catching-up-outlasts-a-minute.md) at its size. |
+| `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne` | It is no longer expected to fail, and also compares the replicas. | [The bug is mended](bugs/catching-up-outlasts-a-minute.md) at its size. Another test shows what remains. |
 
 ## With the journal's memory
 
@@ -804,3 +814,7 @@ They now use `delay-mend`, so the command comes first, as their comments say. Th
 | `TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory`, now `TestOnlyAShortDiskCutsTheHistory` | Two rows expect the whole history where they expected none. | [Stalled compactions no longer cut it](bugs/history-gives-way.md). |
 | `TestACartWaitsToExpireWhileItsLeaderHasNoMemoryForWrites`, which was expected to fail | `TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem` replaces it. That bounds the journal under real expiries, where the old one asked for a refusal. | Expiries wait a little later than other writes do, and the old test stopped filling before that. |
 | `TestTheSmallestNodeHasRoomForItsCollectorsOvershoot`, which was expected to fail | It counts the pool that a full heap leaves, and not the pool's whole share. | The pool now gives way. |
+
+## The simulator's last look at the feed
+
+It compared the feed's sum with the counts while requests that had been held up could still arrive. In one seed of 600 a stock-take came between the two. It now waits for the last such request first, and then checks as before.

@@ -68,7 +68,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](majority-behind-a-cut.md)
 - [`recover` revived a revoked token](recover-revives-revoked-token.md)
-- [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)
+- [At the peak, a node that was away for minutes can need more than 60 s to catch up](catching-up-outlasts-a-minute.md)
 - [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
 - [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
@@ -716,6 +716,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A restore took 90 times its data in memory](restore-overruns-memory.md)
 - [Abandoned carts expired ever later beside many idle ranges](steady-carts-expire-ever-later.md)
 - [A few listings of holds stopped the feed for over a minute](listing-holds-stalls-the-feed.md)
+- [Millions of open carts made new leaders late, and listings fail](open-carts-slow-leaders-and-listings.md)
 - [One node that the operator's machine could not reach stopped every backup](one-dead-link-stops-backups.md)
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
