@@ -87,6 +87,27 @@ func (s *standingWait) follow(wait, elapsed time.Duration) time.Duration {
 	return time.Duration(*s)
 }
 
+// waitingElsewhere estimates the calls under way that wait for another node, such as a starved follower.
+//
+// Calls that stay under way while no task is late are not waiting for this node. Refusing others would not hasten them,
+// so the bound has room for them on top. Once tasks are late, the calls under way may be this node's own queue again,
+// and that room shrinks with the rest of the bound.
+type waitingElsewhere struct {
+	calls   float64
+	idleFor time.Duration // for which the node has had time to spare, without a break
+}
+
+func (w *waitingElsewhere) follow(elapsed time.Duration, hasTimeToSpare bool, underWay int64) {
+	ran := min(elapsed, longestSample)
+	if w.idleFor += ran; !hasTimeToSpare {
+		w.idleFor = 0
+	}
+	if w.idleFor >= responseTime { // it rises gradually, since a surge is under way before it makes any task late
+		w.calls += (float64(underWay) - w.calls) * float64(ran) / float64(leastWork)
+	}
+	w.calls = min(w.calls, float64(underWay))
+}
+
 // limit sets a stage's bounds.
 //
 // They are in force only while tasks wait for longer than the target. They then begin at what a hiccup would leave
@@ -119,6 +140,7 @@ type limit struct {
 	share                        float64 // of the bounds with which it begins
 	queue                        queue
 	turnWait, diskWait, syncTime standingWait
+	elsewhere                    waitingElsewhere
 	// The present run of refusals has gone on for refusedFor of running time, and has had none for calmFor.
 	refusedFor, calmFor time.Duration
 }
@@ -171,10 +193,11 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 	}
 	isLate, isRefusing := delay > target, l.refusing(now)
 	l.queue.follow(elapsed, isLate, t)
+	l.elsewhere.follow(elapsed, !isLate && seen.followersLag < 1, t.underWay)
 	expired := l.expired.Swap(0)
 	l.followRefusals(now, elapsed, t.refused+expired)
 	if expired > 0 && l.overloaded(now) { // the queues outlast their callers, so they may not take their time to shrink
-		l.share = leastShare
+		l.share, l.elsewhere.calls = leastShare, 0
 	}
 	if isLate { // if the process stood still, that time tells nothing of its queues
 		elapsed = min(elapsed, longestSample)
@@ -189,7 +212,9 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 		if ease > 0 && isRefusing {
 			ease /= slowGrowth
 		}
-		l.share = min(1, max(leastShare, l.share*math.Exp(ease*float64(elapsed)/float64(responseTime))))
+		growth := math.Exp(ease * float64(elapsed) / float64(responseTime))
+		l.share = min(1, max(leastShare, l.share*growth))
+		l.elsewhere.calls *= min(1, growth)
 	}
 	if isLate || isRefusing {
 		l.enforce(l.boundsFor(seen, excused, l.overloaded(now)))
@@ -209,7 +234,7 @@ func (l *limit) boundsFor(standing reading, excused time.Duration, isOverloaded 
 	floor := max(leastCalls, rate*(work-standing.diskWait).Seconds())
 	// Calls that wait for syncs are no work in hand. If they filled the bound, the rate and the floor would fall.
 	syncing := min(rate*(syncsPerWrite*standing.syncTime).Seconds(), float64(standing.callsInRanges))
-	calls := int64(max(floor+syncing, l.share*l.queue.ceiling()) + l.queue.usualCallsIn(excused))
+	calls := int64(max(floor+syncing, l.share*l.queue.ceiling()) + l.queue.usualCallsIn(excused) + l.elsewhere.calls)
 	patience := time.Duration(l.share*float64(mostPatience)) + excused
 	switch {
 	case standing.refusesEnough:

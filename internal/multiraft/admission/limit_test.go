@@ -76,3 +76,20 @@ func TestCallsThatWaitForSlowSyncsLeaveRoomForOthers(t *testing.T) {
 		}
 	}
 }
+
+// The node has been late, and its processors are now idle. Its calls under way wait for a starved follower.
+func TestCallsThatWaitForAFollowerLeaveRoomForOthers(t *testing.T) {
+	const waiting = 2 * burstCalls
+	n, read := newNode(), arrivalOf(command.StockGet)
+	n.main.wait = 3 * target
+	n.offer(read, waiting)
+	n.main.wait = 0
+	if !n.offer(read, waiting)[Serving] {
+		t.Error("a read is refused though no task has waited for a second")
+	}
+	n.main.wait = 3 * target
+	n.offer(read, waiting)
+	if n.offer(read, waiting)[Serving] {
+		t.Error("the room has outlasted two seconds of late tasks")
+	}
+}
