@@ -336,6 +336,8 @@ func (r *Router) take(w *work, a *attempt) {
 	}
 	if a.Cause == command.NodeLoad { // even if the call has ended: in the worst overloads, every refusal comes too late
 		a.node.window.noteOverloaded(r.now(w), a.sent)
+	} else if a.Cause != command.Unreachable {
+		a.node.window.accepted++
 	}
 	a.node.window.open--
 	if a.large > 0 {

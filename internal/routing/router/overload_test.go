@@ -154,3 +154,41 @@ func TestRefusalsThatComeAfterTheirCallsHaveEndedStillSpareTheNode(t *testing.T)
 		t.Errorf("the node was sent %d copies, and served none", sent)
 	}
 }
+
+// A quarter of the node's calls wait for a starved follower. After a short overload, it refuses only one in fifty.
+func TestAThrottleDoesNotBlameTheLoadForCallsThatFailOtherwise(t *testing.T) {
+	const offered, millis, timeout = 20, 5000, 100 * time.Millisecond
+	failures := map[string]func(*world, *command.Call){
+		"late":        func(w *world, c *command.Call) { w.After(5*timeout, func() { done(c) }) },
+		"unavailable": func(w *world, c *command.Call) { w.After(5*timeout, func() { c.Finish(command.Unavailable) }) },
+	}
+	for name, fail := range failures {
+		var w *world
+		copies := 0
+		w = newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+			switch copies++; {
+			case copies%50 == 0, w.now < time.Second && copies%3 != 0:
+				c.Fail(command.Overloaded, command.NodeLoad)
+			case copies%4 == 0:
+				fail(w, c)
+			default:
+				done(c)
+			}
+		})
+		var before int
+		for i := range millis {
+			if i == millis-1000 {
+				before = copies
+			}
+			for range offered {
+				call := w.call("k", command.StockGet)
+				call.Timeout = timeout
+				w.Submit([]*command.Call{&call.Call})
+			}
+			w.pass(time.Millisecond)
+		}
+		if sent := copies - before; sent < offered*1000 {
+			t.Errorf("with %s answers, the node was sent %d of the last %d calls", name, sent, offered*1000)
+		}
+	}
+}

@@ -11,11 +11,14 @@ import (
 const (
 	// excess is how many calls a node is sent for each that it serves. Its refusals are how we learn that it has capacity again.
 	excess = 1.2
+	// A node that is full refuses all of that excess. Refusals of less than fullShed for each call that it accepts show
+	// that it could serve more, so they neither begin a throttle nor prolong one.
+	fullShed = (excess - 1) / 2
 	// reserveOdds is how much likelier a throttle is to pass a reserve than a read, since it may be a sale.
 	reserveOdds = 1.5
 	// A throttle begins once the node has been refusing for queueGrace. Refusals that end sooner come from a burst or a
 	// pause, and what the node has served just then is no measure of what it can.
-	// A throttle lapses once the node has refused nothing for throttleLasts. Lifting it sooner would flood a node that
+	// A throttle lapses once the node has not been full for throttleLasts. Lifting it sooner would flood a node that
 	// was keeping up only because of it. A node that serves nothing, as when it has stalled or has transferred its
 	// leaderships, gives no rate to go by. Its throttle lapses after idleThrottleLasts.
 	throttleLasts, idleThrottleLasts = 500 * time.Millisecond, 100 * time.Millisecond
@@ -58,7 +61,9 @@ const (
 // keep coming late, no more copies may be out than are answered in the time that one may take.
 type window struct {
 	served, refused float64 // lately; the latter by the node or by us
-	agedAt          time.Duration
+	// Of the node's recent answers, however late, so many were refusals for the load, and so many were not.
+	shed, accepted float64
+	agedAt         time.Duration
 	// The node's present run of refusals began at refusingSince, and lapses at until.
 	refusingSince, until time.Duration
 	isThrottled          bool // the run has lasted
@@ -104,10 +109,14 @@ func (win *window) noteServed() { win.served, win.spent = win.served+1, max(win.
 // noteOverloaded takes the refusal of a copy. It weighs as of when the copy was sent. A node that wakes refuses at once
 // all that it was sent meanwhile, and would otherwise be left idle for that.
 func (win *window) noteOverloaded(now, sent time.Duration) {
+	weight := weightAfter(now - sent)
+	win.refused, win.shed = win.refused+weight, win.shed+weight
+	if win.shed < fullShed*win.accepted {
+		return
+	}
 	if now >= win.until {
 		win.refusingSince = now
 	}
-	win.refused += weightAfter(now - sent)
 	win.until, win.isThrottled = now+throttleLasts, now >= win.refusingSince+queueGrace
 	if win.served < 1 {
 		win.until = now + idleThrottleLasts
@@ -153,9 +162,9 @@ func weightAfter(age time.Duration) float64 { return math.Exp(-float64(age) / fl
 func (win *window) age(now time.Duration) {
 	if elapsed := now - win.agedAt; elapsed >= decayTime/16 {
 		kept := weightAfter(elapsed)
-		win.refused, win.agedAt = win.refused*kept, now
+		win.refused, win.shed, win.agedAt = win.refused*kept, win.shed*kept, now
 		if isSilent := win.open > 0 && now > win.answeredAt+queueTarget; !isSilent {
-			win.served *= kept
+			win.served, win.accepted = win.served*kept, win.accepted*kept
 		}
 	}
 }
@@ -172,7 +181,7 @@ func (win *window) allows(rt sched.Runtime, now time.Duration, rank command.Rank
 	if !win.isThrottled {
 		return true
 	}
-	asked, wanted := win.served+win.refused, excess*win.served+toleratedRefusals
+	asked, wanted := win.accepted+win.refused, excess*win.accepted+toleratedRefusals
 	if rank == command.Reserving {
 		wanted *= reserveOdds
 	}
