@@ -24,7 +24,7 @@ const (
 	promiseTime        = 5 * time.Second
 	promiseBytesPerSec = 4 << 20
 
-	// A node with more than this waiting to be applied is catching up, or overloaded, and asks for no leaderships.
+	// A node with more than this waiting to be applied takes leaderships only from a neighbour in need.
 	behindBytes = 256 << 10
 
 	// maxShares keeps heartbeats small on a node that, for a while, follows many.
@@ -156,8 +156,7 @@ func (r *receiver) consider(from keyspace.NodeID, o message) message {
 	if o.role == take && (!r.open() || !r.fitsBudget(o.diskBytes(), o.yes)) {
 		return answer
 	}
-	isBehind := (h.ApplyBacklogBytes > behindBytes || h.CatchingUp) && !r.isStopping(from)
-	if o.role == lead && (!r.open() || h.Hampered() || isBehind) {
+	if o.role == lead && (!r.open() || h.Hampered() || r.isTooFarBehind(h, from)) {
 		return answer
 	}
 	p := promise{role: o.role, leads: o.leads, weight: o.weight, until: r.now() + restTime, isPaid: o.role == lead && r.isForBalance(from, o)}
@@ -178,6 +177,20 @@ func (r *receiver) consider(from keyspace.NodeID, o message) message {
 	r.count(p, 1)
 	answer.yes = true
 	return answer
+}
+
+// isTooFarBehind reports whether the node has too much to apply to take a leadership from a neighbour.
+//
+// A busy node often has over behindBytes, though it keeps up. Mere balance can wait for a calmer moment, but a pressed
+// neighbour's callers cannot.
+func (r *receiver) isTooFarBehind(h host.Stats, from keyspace.NodeID) bool {
+	switch {
+	case r.isStopping(from):
+		return false
+	case h.CatchingUp, h.FollowersCompete:
+		return true
+	}
+	return h.ApplyBacklogBytes > behindBytes && !r.isPressed(from)
 }
 
 func (r *receiver) fitsBudget(bytes float64, endangered bool) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -221,5 +222,24 @@ func TestANodeThatHasSpentItsBudgetStillRelievesAPressedOne(t *testing.T) {
 	c.limits[busiest.ID-1] = limit
 	if c.Run(70 * time.Second); c.led(busiest) > limit {
 		t.Errorf("%v still leads %.0f commands a second, and can serve %.0f", busiest, c.led(busiest), limit)
+	}
+}
+
+// The followers of a busy node always have some entries to apply, though it keeps up.
+func TestAPressedNodeIsRelievedByNeighboursWhoseFollowersAreBusy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes some seconds")
+	}
+	c := newChain(t, 3)
+	c.Run(20 * time.Second)
+	for _, m := range c.Machines[1:] {
+		defer stallPools(m, "apply-low")()
+	}
+	for store := range c.rates {
+		c.do(key(store), command.Command{Op: command.Set, Value: strings.Repeat("v", 64<<10)})
+	}
+	c.limits[0] = 0.7 * nodeRate
+	if c.watch(90 * time.Second); c.led(c.Machines[0]) > c.limits[0] {
+		t.Errorf("it leads %.0f commands a second, and can serve %.0f", c.led(c.Machines[0]), c.limits[0])
 	}
 }

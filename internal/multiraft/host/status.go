@@ -106,6 +106,8 @@ type Stats struct {
 	DiskShort bool
 	// CatchingUp says that a voter here is being sent a snapshot.
 	CatchingUp bool
+	// FollowersCompete says that idle processors no longer suffice to apply what the node's followers are sent.
+	FollowersCompete bool
 
 	// Calls are under way. New ones are refused if too many are while tasks wait for longer than they should.
 	Calls      int64
@@ -139,6 +141,7 @@ func (h *Host) Stats() Stats {
 		ApplyBehind:      behind || full || h.janitor.backlogPinsLog.Load(),
 		LogBehind:        h.janitor.logOverBudget.Load() || h.logBacklogged(),
 		CatchingUp:       h.ranges.isReceivingForVoter(),
+		FollowersCompete: h.isFarBehind(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(), Shedding: h.admission.Shedding(),
 		Replicas: h.ranges.size(), Leaders: int(h.leaderships.count.Load()),
