@@ -35,13 +35,14 @@ const (
 )
 
 // claims has each kind's weight, and the least share of the node that chores have while that kind is under way.
-// journal/chores.md has the measurements behind the floors.
+// A scan's floor is higher than a backup's, since it has the use of only one node at a time, and an export must end
+// while the history still reaches back to its beginning. journal/chores.md has the measurements behind the floors.
 var claims = [kinds]struct{ weight, floor float64 }{
 	CatchUp: {32, 1. / 8},
 	Repair:  {32, 1. / 8},
 	Move:    {4, 1. / 16},
 	Import:  {4, 1. / 16},
-	Scan:    {4, 1. / 16},
+	Scan:    {4, 1. / 8},
 	Backup:  {4, 1. / 16},
 	Verify:  {4, 1. / 16},
 	Routine: {1, 1. / 64},
@@ -126,7 +127,7 @@ type turn struct {
 func New(cfg Config) *Budget {
 	cfg.Cores = max(1, cfg.Cores)
 	b := &Budget{cfg: cfg}
-	b.pool, b.last = cfg.Runtime.Pool("chores", b.jobsAtOnce()), b.sample(cfg.Runtime.Now())
+	b.pool, b.last = cfg.Runtime.Pool("chores", b.jobsAtOnce(false)), b.sample(cfg.Runtime.Now())
 	return b
 }
 
@@ -291,8 +292,14 @@ func (b *Budget) Time(k Kind, piece func() (bytes int)) {
 	b.Charge(k, Cost{rt.Now() - began, bytes})
 }
 
-// jobsAtOnce bounds the jobs of a kind that Run has begun, since each has its buffers.
-func (b *Budget) jobsAtOnce() int { return max(2, b.cfg.Cores/2) }
+// jobsAtOnce bounds the jobs of a kind that Run has begun. Each has its buffers, and can keep one processor busy.
+// Their turns may all come together, so callers are left half of the processors.
+func (b *Budget) jobsAtOnce(hasCallers bool) int {
+	if hasCallers {
+		return max(2, b.cfg.Cores/2)
+	}
+	return max(2, b.cfg.Cores)
+}
 
 // Run calls a job's step on a worker, once in each turn, until it reports that it was the last. A step may wait for
 // the disk, and returns the bytes that it has sent. Jobs begin in the order given, and callers bound how many they give.
@@ -313,8 +320,9 @@ func (b *Budget) Do(k Kind, piece func() (bytes int)) {
 
 // beginJob begins the first of a kind's queued jobs, if there is a place for it. It needs the lock, and releases it.
 func (b *Budget) beginJob(k Kind) {
-	a := &b.accounts[k]
-	if len(a.queued) == 0 || a.running == b.jobsAtOnce() {
+	a, now := &b.accounts[k], b.cfg.Runtime.Now()
+	b.adjustSpare(now)
+	if len(a.queued) == 0 || a.running >= b.jobsAtOnce(now < b.callersUntil) {
 		b.mu.Unlock()
 		return
 	}

@@ -139,21 +139,35 @@ func TestAKindHasTheWholeNodeOnlyWhileItGoesOnWithoutCallers(t *testing.T) {
 }
 
 func TestJobsRunAFewAtATimeAndAllEnd(t *testing.T) {
-	n := newNode(t, 0.9)
-	running, most, ended := 0, 0, 0
-	for range 10 {
-		steps := 0
-		n.Budget.Run(Verify, func() (bytes int, last bool) {
-			if steps++; steps == 1 {
-				running++
-			}
-			if most, last = max(most, running), steps == 5; last {
-				running, ended = running-1, ended+1
-			}
-			return 1 << 10, last
-		})
+	for callersLoad, want := range map[float64]int{0.9: cores / 2, 0: cores} {
+		n := newNode(t, callersLoad)
+		n.World.Run(time.Second)
+		running, most, ended := 0, 0, 0
+		for range 10 {
+			steps := 0
+			n.Budget.Run(Verify, func() (bytes int, last bool) {
+				if steps++; steps == 1 {
+					running++
+				}
+				if most, last = max(most, running), steps == 5; last {
+					running, ended = running-1, ended+1
+				}
+				return 1 << 10, last
+			})
+		}
+		if n.World.Run(time.Minute); ended != 10 || most != want {
+			t.Errorf("beside callers that take %v, %d of 10 jobs ended, and up to %d ran at once", callersLoad, ended, most)
+		}
 	}
-	if n.World.Run(time.Minute); ended != 10 || most != n.jobsAtOnce() {
-		t.Errorf("%d of 10 jobs ended, and up to %d ran at once", ended, most)
+}
+
+// An export reads one page at a time from one node, and fails if it outlasts the history.
+func TestAtThePeakAnExportOfANodesRowsTakesUnderHalfOfTheHistory(t *testing.T) {
+	const rows, history = 900_000_000, time.Hour
+	const rowTime = 600 * time.Nanosecond // that a host charges for a row, as measured beside checkout
+	n := newNode(t, 0.7)
+	n.work(Scan, 1)
+	if took := time.Duration(float64(rows*rowTime) / (n.shares()[Scan] * cores)); took > history/2 {
+		t.Errorf("it takes %v", took)
 	}
 }

@@ -10,13 +10,18 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 const (
-	// verifyBatchBytes is how much one leader is asked for at a time, since checksums read whole ranges.
+	// verifyBatchBytes is how much a leader is asked for in one request, since checksums read whole ranges.
 	verifyBatchBytes = 128 << 20
+	// batchesPerLeader is how many requests a leader has at once. A request ends with its slowest replica, and one
+	// range takes one core, so with a single request most cores would wait. Each node paces its own checksums.
+	batchesPerLeader = 4
 	// verifyTimeout allows for the largest range on a node that is busy. A node that fails is noticed within seconds.
 	verifyTimeout = time.Hour
 )
@@ -119,28 +124,36 @@ func (all findings) round(ctx context.Context, r *roster, progress func(compared
 	defer end(nil)
 	go func() { end(r.awaitAbsence(ctx, max(r.client.ProgressTimeout, rosterTimeout))) }()
 	var mu sync.Mutex
-	inParallel(work, func(node uint32, views []*view) {
-		for len(views) > 0 {
-			request := nextBatch(views)
-			reply, err := ask(ctx, r, node, verifyTimeout, adminpb.AdminClient.Verify, request)
-			mu.Lock()
-			for i, v := range views[:len(request.Ranges)] {
-				if err != nil {
-					all.record(v.Range, &adminpb.Verdict{Error: cmp.Or(context.Cause(ctx), err).Error()})
-				} else {
-					all.record(v.Range, reply.Verdicts[i])
-				}
-				compared += count(all[v.Id].compared() && !isDirectory(v.Range))
-			}
-			if progress != nil {
-				progress(compared, ranges)
-			}
-			mu.Unlock()
-			if err != nil {
-				return
-			}
-			views = views[len(request.Ranges):]
+	compare := func(node uint32, batch []*view) error {
+		request := &adminpb.VerifyRequest{}
+		for _, v := range batch {
+			request.Ranges = append(request.Ranges, v.Id)
 		}
+		reply, err := ask(ctx, r, node, verifyTimeout, adminpb.AdminClient.Verify, request)
+		mu.Lock()
+		defer mu.Unlock()
+		for i, v := range batch {
+			if err != nil {
+				all.record(v.Range, &adminpb.Verdict{Error: cmp.Or(context.Cause(ctx), err).Error()})
+			} else {
+				all.record(v.Range, reply.Verdicts[i])
+			}
+			compared += count(all[v.Id].compared() && !isDirectory(v.Range))
+		}
+		if progress != nil {
+			progress(compared, ranges)
+		}
+		return err
+	}
+	inParallel(work, func(node uint32, views []*view) {
+		requests, unfailing := errgroup.WithContext(ctx)
+		requests.SetLimit(batchesPerLeader)
+		for _, batch := range batchesOf(views) {
+			if unfailing.Err() == nil { // a node that has failed is given no more in this round
+				requests.Go(func() error { return compare(node, batch) })
+			}
+		}
+		_ = requests.Wait() // the findings have the error
 	})
 }
 
@@ -160,15 +173,17 @@ func (r *roster) awaitAbsence(ctx context.Context, timeout time.Duration) error 
 	return fmt.Errorf("no answer from %s", names(slices.Sorted(maps.Keys(again.absent))))
 }
 
-func nextBatch(views []*view) *adminpb.VerifyRequest {
-	request, bytes := &adminpb.VerifyRequest{}, int64(0)
-	for _, v := range views {
-		if len(request.Ranges) == adminpb.MaxBatch || bytes >= verifyBatchBytes {
-			break
+// batchesOf divides a leader's ranges into requests. The largest ranges come first, so that none is begun at the end.
+func batchesOf(views []*view) (batches [][]*view) {
+	slices.SortStableFunc(views, func(x, y *view) int { return cmp.Compare(y.leader.Bytes, x.leader.Bytes) })
+	for len(views) > 0 {
+		size := 0
+		for bytes := int64(0); size < min(len(views), adminpb.MaxBatch) && bytes < verifyBatchBytes; size++ {
+			bytes += views[size].leader.Bytes
 		}
-		request.Ranges, bytes = append(request.Ranges, v.Id), bytes+v.leader.Bytes
+		batches, views = append(batches, views[:size]), views[size:]
 	}
-	return request
+	return batches
 }
 
 func (all findings) record(asked *adminpb.Range, v *adminpb.Verdict) {

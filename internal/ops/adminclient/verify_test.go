@@ -54,3 +54,53 @@ func TestVerifyWaitsForASlowChecksumButNotForANodeThatHasStopped(t *testing.T) {
 		})
 	}
 }
+
+// Each range takes one core of each replica, for as long as it is large.
+func TestVerifyHasALeaderCompareSeveralRangesAtOnceAndTheLargestFirst(t *testing.T) {
+	const smallRanges, largeTimes, smallTime = 30, 10, time.Second
+	list := &adminpb.ReplicaList{}
+	for i := range uint64(smallRanges + 1) {
+		r := bounded(2+i, fmt.Sprintf("%02d", i), fmt.Sprintf("%02d", i+1), 1)
+		leader := replicaOf(r, 1, 1, 1)
+		leader.Leading, leader.Bytes, list.Replicas = true, verifyBatchBytes, append(list.Replicas, leader)
+	}
+	list.Replicas[smallRanges].Bytes *= largeTimes
+	replies := map[string]proto.Message{
+		adminpb.Admin_Directory_FullMethodName: &adminpb.DirectoryReply{
+			Cluster: 1, Nodes: []*adminpb.Node{{Id: 1, Addr: "n1"}},
+		},
+		adminpb.Admin_Summarize_FullMethodName:    &adminpb.Summary{},
+		adminpb.Admin_ListReplicas_FullMethodName: list,
+	}
+	serve := func(
+		_ context.Context, method string, request, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption,
+	) error {
+		verdicts, isVerify := reply.(*adminpb.VerifyReply)
+		if !isVerify {
+			proto.Merge(reply.(proto.Message), replies[method])
+			return nil
+		}
+		for _, id := range request.(*adminpb.VerifyRequest).Ranges {
+			r := list.Replicas[id-2]
+			time.Sleep(smallTime * time.Duration(r.Bytes/verifyBatchBytes))
+			verdicts.Verdicts = append(verdicts.Verdicts, &adminpb.Verdict{Range: r.Range, Sums: map[uint32]uint64{1: 7}})
+		}
+		return nil
+	}
+	synctest.Test(t, func(t *testing.T) {
+		client := New([]string{"n1"}, grpc.WithUnaryInterceptor(serve))
+		defer client.Close()
+		r, err := client.fetchRoster(t.Context(), rosterTimeout)
+		if err != nil {
+			t.Fatal(err)
+		}
+		began, all := time.Now(), findings{}
+		all.round(t.Context(), r, nil)
+		if outcome, _, _ := all.outcome(); outcome.Replicas != len(list.Replicas) {
+			t.Errorf("%d of %d ranges were compared", outcome.Replicas, len(list.Replicas))
+		}
+		if took := time.Since(began); took > largeTimes*smallTime {
+			t.Errorf("it took %v, and the largest range takes %v", took, largeTimes*smallTime)
+		}
+	})
+}
