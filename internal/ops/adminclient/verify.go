@@ -22,6 +22,8 @@ const (
 	// batchesPerLeader is how many requests a leader has at once. A request ends with its slowest replica, and one
 	// range takes one core, so with a single request most cores would wait. Each node paces its own checksums.
 	batchesPerLeader = 4
+	// verifyBatchRanges bounds the ranges of one request, since each wakes all its replicas however small it is.
+	verifyBatchRanges = adminpb.MaxBatch / batchesPerLeader
 	// verifyTimeout allows for the largest range on a node that is busy. A node that fails is noticed within seconds.
 	verifyTimeout = time.Hour
 )
@@ -178,7 +180,7 @@ func batchesOf(views []*view) (batches [][]*view) {
 	slices.SortStableFunc(views, func(x, y *view) int { return cmp.Compare(y.leader.Bytes, x.leader.Bytes) })
 	for len(views) > 0 {
 		size := 0
-		for bytes := int64(0); size < min(len(views), adminpb.MaxBatch) && bytes < verifyBatchBytes; size++ {
+		for bytes := int64(0); size < min(len(views), verifyBatchRanges) && bytes < verifyBatchBytes; size++ {
 			bytes += views[size].leader.Bytes
 		}
 		batches, views = append(batches, views[:size]), views[size:]
