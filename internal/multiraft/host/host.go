@@ -104,6 +104,7 @@ type Tuning struct {
 	TrimEntries        uint64        // a range is due for trimming after this many
 	LogBytes           int64         // beyond this, the log is trimmed whoever needs it; but see diskspace.LogLoan
 	FollowerPatience   time.Duration // how long entries are kept for an absent follower
+	LongReplay         time.Duration // a follower whose backlog will take longer asks for a shortcut
 	BusyRate           int           // commands a second from which the node works in rounds
 	ApplyBytes         int64         // of one range's entries, dispatched to an apply worker and not yet applied
 	SaveBytes          int           // a range's changed rows are saved at this size
@@ -144,7 +145,7 @@ type Tuning struct {
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
 		Cores: cores, MemoryBytes: memoryBytes, IDWindow: ticks.DefaultWindow,
-		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
+		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute, LongReplay: 10 * time.Second,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 1 << 20, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		CompareRangeRate: 25, CompareNodeRate: 2000, PipelineCommands: lookaheadWrites,
@@ -171,11 +172,11 @@ type Host struct {
 	env      apply.Env
 	excuses  excuses
 
-	pools    pools
-	listings listingQueue
-	wheel    *sched.Wheel
-	ranges   *registry
-	route    atomic.Pointer[Route] // nil until SetRoute
+	pools                pools
+	listings, cartCounts turns
+	wheel                *sched.Wheel
+	ranges               *registry
+	route                atomic.Pointer[Route] // nil until SetRoute
 
 	// On a call's way:
 	admission    *admission.Controller
@@ -227,6 +228,8 @@ type pools struct {
 	fetch            sched.Pool // see coldRead
 	background       sched.Pool // measuring ranges
 	survey           sched.Pool // of carts, which must not wait behind a measuring to expire
+	backlog          sched.Pool // surveys of the past, for which the others must not wait
+	count            sched.Pool // of open carts, for the gauges
 	history          sched.Pool // reads of it and listings of holds, for which no write must wait
 	install          sched.Pool // on apply workers, new replicas would hold up every range
 }
@@ -243,6 +246,8 @@ func newPools(cfg *Config) pools {
 		fetch:            rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
 		background:       rt.Pool("background", 2),
 		survey:           rt.Pool("survey", 1),
+		backlog:          rt.Pool("backlog", 1),
+		count:            rt.LowPriorityPool("count", 1),
 		history:          rt.Pool("history", max(2, cfg.Cores/4)),
 		install:          rt.Pool("install", 2),
 	}

@@ -60,6 +60,9 @@ func (st *Staging) Add(chunk []byte, last bool) error {
 	return nil
 }
 
+// IsCopying reports whether all the chunks so far have been parts of files, which come before the pairs.
+func (st *Staging) IsCopying() bool { return st.outputs == [trees]*output{} }
+
 // addToFile takes a layer, and the next bytes of its file. A tree's files come from the newest to the oldest.
 func (st *Staging) addToFile(t Tree, in *wire.Reader) (err error) {
 	summary, l := readLayer(in)
@@ -120,6 +123,7 @@ func (st *Staging) begin(t Tree, oldest bool, pairs int64) {
 	if st.outputs[t] == nil {
 		st.outputs[t] = newOutput(t, oldest, max(min(pairs, st.store.fileBytes()/pairBytes), 1))
 		st.outputs[t].claim, st.outputs[t].fileBytes = st.Room, st.store.fileBytes()
+		st.outputs[t].tagWith(st.store.cfg.NewTagger)
 	}
 }
 
