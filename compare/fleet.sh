@@ -28,7 +28,7 @@
 #   pack FOLDER                everywhere: put this machine's results into an archive there, for fleet_report.py
 #
 # SERVERS and GENERATORS list the machines' names, and HOST is this one's. Each third of SERVERS is a zone.
-# DEAD names a server that the floor must do without.
+# Once a server has died, set DEAD to its name. Each client would otherwise wait half a second for it, one after another.
 # With three REGIONS, each third is a region and each server a zone. The stores and the generators then take the regions in turn.
 set -euo pipefail
 read -ra servers <<<"$SERVERS"
@@ -53,10 +53,11 @@ place() {
 	return 1
 }
 
-# addresses lists every server's, given the port. Consecutive ones are in different thirds.
+# addresses lists every live server's, given the port. Consecutive ones are in different thirds.
 addresses() {
 	local i
-	for ((i = 0; i < nodes; i++)); do echo "${servers[i % 3 * third + i / 3]}:$1"; done | paste -sd,
+	for ((i = 0; i < nodes; i++)); do echo "${servers[i % 3 * third + i / 3]}:$1"; done |
+		grep -vxF "${DEAD:-}:$1" | paste -sd,
 }
 
 # seeds lists three nodes, from the Nth on.
@@ -165,12 +166,10 @@ pairs() {
 	wait $!
 }
 
-floor_nodes() { addresses 7500 | tr , '\n' | grep -vxF "${DEAD:-}:7500" | paste -sd,; }
-
 # With regions, a generator of the floor calls only its own region's nodes, as the shop's callers do.
 floor() {
 	local to region
-	to=$(floor_nodes)
+	to=$(addresses 7500)
 	if ((${#regions[@]} > 0)); then
 		region=$(($(place "${generators[@]}") % 3))
 		to=$(printf '%s:7500\n' "${servers[@]:region*third:third}" | paste -sd,)
@@ -251,8 +250,8 @@ init)
 	;;
 open) admin config set history "$HISTORY" && admin status --wait 5m ;;
 floor-node)
-	IFS=, read -ra all <<<"$(floor_nodes)"
-	timeout "$1" "$BIN/floor" node --nodes "$(floor_nodes)" --id "$(HOST=$HOST:7500 place "${all[@]}")" --dir "$DIR" \
+	IFS=, read -ra all <<<"$(addresses 7500)"
+	timeout "$1" "$BIN/floor" node --nodes "$(addresses 7500)" --id "$(HOST=$HOST:7500 place "${all[@]}")" --dir "$DIR" \
 		>>"$RESULTS/floor.log" 2>&1 &
 	;;
 across)
