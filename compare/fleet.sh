@@ -28,7 +28,7 @@
 #   pack FOLDER                everywhere: put this machine's results into an archive there, for fleet_report.py
 #
 # SERVERS and GENERATORS list the machines' names, and HOST is this one's. Each third of SERVERS is a zone.
-# Once a server has died, set DEAD to its name. Each client would otherwise wait half a second for it, one after another.
+# Once a server has died, set DEAD to its name. A generator would otherwise wait half a second for each client.
 # With three REGIONS, each third is a region and each server a zone. The stores and the generators then take the regions in turn.
 set -euo pipefail
 read -ra servers <<<"$SERVERS"

@@ -113,7 +113,9 @@ class Run:
         ends = []
         for name, samples in self.between(self.servers, span._replace(end=span.end + fleet.PERIOD_SECONDS)).items():
             if (grown := fleet.growth(samples, counter))[-1] > 0:
-                ends.append((next(s["time"] for s, g in zip(samples, grown, strict=True) if g >= 0.99 * grown[-1]), name))
+                ends.append(
+                    (next(s["time"] for s, g in zip(samples, grown, strict=True) if g >= 0.99 * grown[-1]), name)
+                )
         return ends
 
     def first_zeros(self, span: Span, gauge: str) -> list[tuple[float, str]]:
@@ -273,7 +275,9 @@ def servers_row(run: Run, span: Span) -> dict[str, Any]:
     transfers = Counter[str]()
     for f in figures.values():
         transfers.update({name.rpartition("-")[2]: round(n) for name, n in f.items() if "transfer-for-" in name})
-    waits = (statistics.fmean(f[f"mean ms: {stage}"] for f in figures.values()) for stage in ("queue", "replicate", "apply"))
+    waits = (
+        statistics.fmean(f[f"mean ms: {stage}"] for f in figures.values()) for stage in ("queue", "replicate", "apply")
+    )
     return {
         "When": span.name,
         **mean_cores(figures),
@@ -305,7 +309,10 @@ def stages_of_trade(run: Run, trials: list[Json]) -> list[Span]:
         if until - at < 1.5 * AFTERMATH_SECONDS:
             spans.append(Span(events[at], at, until))
         else:
-            spans += [Span(events[at], at, at + AFTERMATH_SECONDS), Span("... and later", at + AFTERMATH_SECONDS, until)]
+            spans += [
+                Span(events[at], at, at + AFTERMATH_SECONDS),
+                Span("... and later", at + AFTERMATH_SECONDS, until),
+            ]
     return [*spans, Span("**All**", start, end)]
 
 
@@ -318,7 +325,9 @@ def print_traffic(run: Run, name: str, larch: str) -> None:
         spans.append(Span(f"{trials[0]['rate']:,} offered", start, start + trials[0]["seconds"]))
     if name == "trade" and by_trial:
         spans = stages_of_trade(run, list(by_trial[0]))
-    print_table(f"{name}: callers. Latencies are the usual second's, in ms", [callers_row(run, reports, s) for s in spans])
+    print_table(
+        f"{name}: callers. Latencies are the usual second's, in ms", [callers_row(run, reports, s) for s in spans]
+    )
     print_table(f"{name}: the mean server's cores, and all servers' events", [servers_row(run, s) for s in spans])
     floors = [[json.loads(line) for line in p.read_text().splitlines()] for p in run.results.glob(f"*/{name}.floor")]
     print_table(

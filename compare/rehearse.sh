@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
-# Rehearses the run of the whole shop on this machine, with every step of fleet.sh and every fault, and prints its report.
+# Rehearses the run of the whole shop on this machine, with its steps and its faults, and prints its report.
 # Each "machine" is a network namespace, so this needs root. The machines share cores, so their times mean nothing.
 #
 #   compare/rehearse.sh FOLDER
 #
-# The variables below set its size. STORES=900 PRODUCTS=6400 CLIENTS=180 has the whole shop's 20,000 ranges.
+# The variables below set its size. For the whole shop's 20,000 ranges, with the little traffic that five cores then
+# allow, set STORES=900 PRODUCTS=6400 CLIENTS=180 RATE=2 MEMORY=2GiB.
 set -euo pipefail
-[[ ${REHEARSAL_IS_ISOLATED:-} ]] || REHEARSAL_IS_ISOLATED=1 exec unshare --net --mount --pid --fork --mount-proc "$0" "$@"
+[[ ${REHEARSAL_IS_ISOLATED:-} ]] ||
+	REHEARSAL_IS_ISOLATED=1 exec unshare --net --mount --pid --fork --mount-proc "$0" "$@"
 : "${ZONE_SERVERS:=2}" "${STORES:=18}" "${PRODUCTS:=64000}" "${MEMORY:=1GiB}" "${RATE:=300}" "${STAGE_SECONDS:=15}"
 : "${FILL_SECONDS:=20}" "${CLIENTS:=$STORES}"
 here=$(dirname "$0") folder=$(realpath "$1")
