@@ -132,13 +132,13 @@ class Run:
             parts, ends = "machines", [(max(times), name) for name, times in self.marks["end", span.name].items()]
             if span.name == "load":
                 parts, ends = "leaders", self.growth_ends(span, "commands_total.write")
-            elif span.name == "rebuild":
+            elif span.name.startswith("rebuild"):
                 parts, ends = "receivers", self.growth_ends(span, "events_total.snapshot-ingested")
-            elif span.name == "catch-up":
+            elif span.name.startswith("catch-up"):
                 parts, ends = "leaders", self.first_zeros(span, "ranges_under_replicated")
             elif span.name == "verify":
                 parts, ends = "ranges", self.compared_ranges(span)
-            if span.name == "trade":
+            if span.name.startswith("trade"):
                 phases += self.bench_steps(span)
             elif not self.reports(span.name):
                 phases.append(Phase(span, parts, sorted(ends) or [(span.end, "")]))
@@ -228,7 +228,7 @@ def print_phases(run: Run) -> None:
 
 def callers_row(run: Run, reports: list[Json], span: Span) -> dict[str, Any]:
     """Sums up the generators' seconds within a span. A command counts in the second of its answer."""
-    by_layout = defaultdict(list)
+    by_layout: dict[str, list[Json]] = defaultdict(list)
     for report in reports:
         for trial in report["trials"]:
             start, last = began(trial), trial["seconds"] - 1
@@ -264,7 +264,7 @@ def callers_row(run: Run, reports: list[Json], span: Span) -> dict[str, Any]:
 
 
 def given_up(second: Json) -> int:
-    return second["unanswered"] - second["unsent"] + second.get("overdue", 0)
+    return int(second["unanswered"] - second["unsent"] + second.get("overdue", 0))
 
 
 def servers_row(run: Run, span: Span) -> dict[str, Any]:
@@ -303,7 +303,9 @@ def stages_of_trade(run: Run, trials: list[Json]) -> list[Span]:
     events = {start + at: name for at, name in events.items()}
     for (kind, name), times in run.marks.items():
         label = {"event": name, "begin": f"{name} begins", "end": f"{name} has ended"}[kind]
-        events |= {t: label for t in itertools.chain(*times.values()) if name != "trade" and start < t < end}
+        events |= {
+            t: label for t in itertools.chain(*times.values()) if not name.startswith("trade") and start < t < end
+        }
     spans = []
     for at, until in itertools.pairwise([*sorted(events), end]):
         if until - at < 1.5 * AFTERMATH_SECONDS:
@@ -323,7 +325,7 @@ def print_traffic(run: Run, name: str, larch: str) -> None:
     for trials in by_trial:
         start = median(map(began, trials))
         spans.append(Span(f"{trials[0]['rate']:,} offered", start, start + trials[0]["seconds"]))
-    if name == "trade" and by_trial:
+    if name.startswith("trade") and by_trial:
         spans = stages_of_trade(run, list(by_trial[0]))
     print_table(
         f"{name}: callers. Latencies are the usual second's, in ms", [callers_row(run, reports, s) for s in spans]
@@ -337,7 +339,7 @@ def print_traffic(run: Run, name: str, larch: str) -> None:
             for i, (trials, floor) in enumerate(zip(by_trial, zip(*floors, strict=False), strict=False))
         ],
     )
-    merge = [larch, "bench", "--merge", *run.results.glob(f"*/{name}.json")]
+    merge = [larch, "bench", "--merge", *map(str, run.results.glob(f"*/{name}.json"))]
     merged = subprocess.run(merge, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
     wrong, checked = (sum(r["ledger"][count] for r in run.reports(name)) for count in ("wrong", "answers_checked"))
     print(f"\n**{wrong:,} of {checked:,} answers were wrong**, in {len(reports)} reports.\n\n```\n{merged.stdout}```")

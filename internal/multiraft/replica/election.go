@@ -30,6 +30,9 @@ const (
 	maxPatience = 8 * time.Second
 	// lastResortAfter is how long a replica whose disk has stalled leaves the election to the others. Its log may be the only one that can win.
 	lastResortAfter = 3 * time.Second
+	// deafLeaderTime is by when a leader that can speak but not hear has stepped down. Each of its messages ends a
+	// candidacy, so until then a replica stands again at once. A leader that speaks for longer has a majority.
+	deafLeaderTime = 3 * time.Second
 )
 
 // turnGap is campaignGap at a distance. Each follower waits for a silent leader according to its own distance from it,
@@ -49,6 +52,11 @@ type election struct {
 	campaignAt   time.Duration // without one
 	backoff      time.Duration
 	leaderlessAt time.Duration
+	// leaderIsUnproven says that the replica had no leader before its present one, whose node has not seemed well since.
+	// Raft takes the sender of any append for its leader, even if its node answers probes too late to count as live.
+	// To forget such a leader again continues the time without one. After deafLeaderTime it also continues the backoff,
+	// or each message would cause a campaign, on nodes that are late because they have too much to do.
+	leaderIsUnproven bool
 	// Raft ignores a leader's MsgTimeoutNow while a change of members is
 	// still to be applied, so we repeat it for as long as that leader waits.
 	transferTerm  uint64
@@ -133,8 +141,12 @@ func (e *election) rejoin() {
 // leaderChanging is told of the new leader, or of zero, while the replica still has the old one.
 func (e *election) leaderChanging(leader keyspace.ReplicaID) {
 	r := e.r
-	if leader == 0 && r.leader != 0 {
-		e.leaderlessAt, e.backoff = r.now, campaignGap
+	isLost := leader == 0 && r.leader != 0
+	if isLost && (!e.leaderIsUnproven || r.leadership != nil || e.leaderSeemsWell()) {
+		e.leaderlessAt = r.now
+	}
+	if isLost && r.now < e.leaderlessAt+deafLeaderTime {
+		e.backoff = campaignGap
 		switch {
 		case r.succession != nil:
 			e.campaignIn(2*campaignGap + 2*r.diskWait())
@@ -151,6 +163,7 @@ func (e *election) leaderChanging(leader keyspace.ReplicaID) {
 		}
 	}
 	if leader != 0 && leader != r.leader {
+		e.leaderIsUnproven = r.leader == 0
 		e.trustUntil = r.now + electionTimeout
 		e.patience = 0
 		if e.votedIn == r.log.Term && e.votedTill != 0 {
@@ -330,6 +343,7 @@ func (e *election) advance() {
 	}
 	if r.leader != 0 {
 		if r.now <= e.trustUntil && e.leaderSeemsWell() {
+			e.leaderIsUnproven = false
 			return
 		}
 		e.forgetLeader()

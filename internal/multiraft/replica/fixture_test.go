@@ -44,7 +44,8 @@ type node struct {
 
 	stalled, full, leaving, fetchesHeld, losesEntries bool
 
-	suspicious    bool // it takes the others for dead, and they do not notice
+	suspicious    bool  // it takes the others for dead, and they do not notice
+	suspects      *node // it takes that one for dead, though their messages still arrive
 	needsSnapshot bool
 
 	syncTime    time.Duration // added to each
@@ -254,10 +255,12 @@ func (g *group) expect(w *write, when string, ends ...command.Status) {
 func (n *node) Neighbour(id keyspace.NodeID) liveness.Neighbour {
 	other := n.group.nodes[id-1]
 	return liveness.Neighbour{
-		Report: liveness.Report{State: other.Health()}, Live: !n.cutOff && !other.cutOff && !n.suspicious, Boot: 1,
+		Report: liveness.Report{State: other.Health()}, Live: n.reaches(other) && n.suspects != other, Boot: 1,
 		RoundTrip: other.roundTrip,
 	}
 }
+
+func (n *node) reaches(other *node) bool { return !n.cutOff && !other.cutOff && !n.suspicious }
 
 func (n *node) Send(m Message) {
 	n.sent = append(n.sent, m.Raft.GetType())
@@ -265,7 +268,7 @@ func (n *node) Send(m Message) {
 	if err != nil {
 		n.group.Fatal(err)
 	}
-	if to := n.group.nodes[m.Node-1]; n.Neighbour(m.Node).Live && (!to.losesEntries || len(m.Raft.GetEntries()) == 0) {
+	if to := n.group.nodes[m.Node-1]; n.reaches(to) && (!to.losesEntries || len(m.Raft.GetEntries()) == 0) {
 		to.inbox = append(to.inbox, received)
 	} else if to.losesEntries {
 		to.lost++
