@@ -57,7 +57,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A cart is one record that decides, and its lines take units and no locks](carts-in-the-server.md) | The model left out the ttl, and two bugs hid there. |
 | [A part sale carries the time of its step, and not a total](part-sales.md) | We first had each line keep its total sold, which is lost when an empty line is forgotten. |
 | [One driver a node finishes carts, and keeps in memory only what is due](cart-driver.md) | Carts that waited for one dead range stopped every expiry on their node. |
-| [Expiry and listings need indexes of carts, which are not built yet](indexes-of-carts.md) | We gave idle ranges a share of the memory for expiries, and let listings queue with the feed. |
+| [Each file of carts lists its pages by deadline and by key](indexes-of-carts.md) | We had planned on the earliest deadline of each page, which ended carts would have made useless. |
 | [A Go cart is named after one of its keys, and its hold is an id on each](naming-carts.md) ([superseded](bugs/go-refused-commit-sells-on-repeat.md)) | We called a double sale a limit. An independent review met it in 10 carts of 30. |
 | [A row keeps one signed count, and the shortfall is derived](shortfall.md) | We took `on_hand` to be unchanged by expiry, and let `FORCE` be an id. |
 | [What carts cost a caller](timing-carts.md) | We judged the goal missed on a busy machine. On a quiet one it was met, by the commit alone. |
@@ -158,6 +158,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A node refuses commands when tasks wait too long for its workers](refusing.md) | We took a task's wait in an idle pool for a message's wait, so a saturated node refused nothing. |
 | [A node has one admission controller, and a router one send window for each node](one-admission.md) | We thought that a node could see every queue that matters. The worst was inside the client. |
 | [Requests and replies claim memory from one budget](memory-budget.md) | We thought that bounding requests and replies would bound a flood. Followers and gRPC held memory outside the budget. |
+| [Late compactions take longer turns, every write waits for them, and the pool gives way](keeping-within-memory.md) | We thought that refusing expiries would keep the journal small. The compactions had a hundredth of the processor. |
 | [A slow follower drops the entries that it has no memory for](slow-node.md) | We blamed large values for a node that outgrew its memory. We could repeat that only with a node that was slower than the rest. |
 | [Scans read several ranges at once, and `larch verify` does not wait for a quiet moment](scans-and-verify.md) | None is recorded. |
 | [The Redis port leaves refusing to the router](refusing-redis-streams.md) | We expected a refusal in the port to cost next to nothing. |

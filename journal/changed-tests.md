@@ -779,6 +779,22 @@ The review did not read the deleted tests of the Go client's former cart API, th
 |---|---|---|
 | `TestAWriteThatReachedNoNodeIsNotInDoubt` | After the nodes are killed, the client gets a second and three turns of its event loop, where it had one turn. The assertion is the same. | On a crowded machine, TypeScript once ended as unknown. By reading, it had written to a connection whose close it had yet to see, for which that is the right answer. |
 
+## With the tags of carts
+
+| Test | What changed | Why |
+|---|---|---|
+| The range that the tests in `cartdriver/docket_test.go` survey | It heeds a survey's beginning and its limit, as a real one does. | [Surveys go on from one another](indexes-of-carts.md). |
+| `TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed` | It is now `…IsFoundOnceAndSettledOnce`, and bounds what the surveys find, in place of how many they are. | A survey no longer reads the whole range, so many small ones cost no more than a few. |
+| `TestDocketsThatAreCutToShareMemoryLoseNoExpiry` | Its keys are due after 1.5 s, where it was 5. | A new leader first looks 3 s ahead, so the docket that was to be cut stayed empty. A mutant showed that. |
+| `TestAHoldFromBeforeTheUpgradeIsAttendedTo` | It takes the count of short keys from the machine. The assertion is the same. | A survey no longer counts. |
+| `tendWhileDue` | Its survey's limit is 100, where it was 10. | With a limit under 16, any page that is long overdue is left to the survey of the backlog. |
+
+## With hiccups and overloads
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestOnePauseOfANeighbourDoesNotExcuseANodeThatKeepsPausing` | **Stricter,** as `TestHiccupsOfANeighbourDoNotExcuseANodeThatKeepsPausing`. It allows three seconds and not seven, after two pauses and not one. | That is [the manual's promise](bugs/hiccup-shields-slow-node.md). |
+
 ## Scenarios that raced the mend
 
 `recover-sells-once`, `recover-mends-after-a-recount` and `recover-completes-a-sale` sent a command within 20 ms of the mend's start, and what the mend reported flipped with any change of the random draws.
@@ -790,3 +806,11 @@ They now use `delay-mend`, so the command comes first, as their comments say. Th
 |---|---|---|
 | `TestAFollowerStopsTakingEntriesThatItCannotApply` and `TestAFollowerThatItsRangeNeedsTakesEntriesThatItCannotApply` | Their network loses snapshots. The assertions are the same. | [A shortcut](shortcuts.md) would keep the log from ever growing so large. |
 | `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne` | It is no longer expected to fail, and also compares the replicas. | [The bug is mended](bugs/catching-up-outlasts-a-minute.md) at its size. |
+
+## With the journal's memory
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory`, now `TestOnlyAShortDiskCutsTheHistory` | Two rows expect the whole history where they expected none. | [Stalled compactions no longer cut it](bugs/history-gives-way.md). |
+| `TestACartWaitsToExpireWhileItsLeaderHasNoMemoryForWrites`, which was expected to fail | `TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem` replaces it. That bounds the journal under real expiries, where the old one asked for a refusal. | Expiries wait a little later than other writes do, and the old test stopped filling before that. |
+| `TestTheSmallestNodeHasRoomForItsCollectorsOvershoot`, which was expected to fail | It counts the pool that a full heap leaves, and not the pool's whole share. | The pool now gives way. |

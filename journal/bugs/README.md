@@ -32,9 +32,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
-- [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Carts that fall due in a crowd expire late](crowd-of-carts-expires-late.md)
-- [Long carts that expire together take a small node beyond `--memory`](expiring-long-carts-overruns-memory.md)
 - [A node that fell back to its old machine made a majority with an excused one](fall-back-past-excuse.md)
 - [A fast crystal ended a long hold early](fast-oscillator-ends-hold.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](fork-at-own-address.md)
@@ -71,7 +69,6 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [`recover` revived a revoked token](recover-revives-revoked-token.md)
 - [At the peak, a node that was away for minutes needs more than 60 s to catch up](catching-up-outlasts-a-minute.md)
 - [In an overload, answers by gRPC and the Redis port are later than 100 ms](routed-answers-are-late-in-overload.md)
-- [A busy Go client takes a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
 - [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
 These are mended from format 11, and remain until an upgrade is finalized:
@@ -104,6 +101,9 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A roll that did not wait for cold nodes gave up commands](busy-stop-refuses.md)
 - [Where hosts stole processor time, nodes refused commands beside idle cores, and leaderships did not rest](stolen-time-brings-refusals.md)
 - [On nodes that pause, an overload was left to time out](pauses-turn-overload-into-timeouts.md)
+- [One pause of a neighbour kept a slow node leading](hiccup-shields-slow-node.md)
+- [With slow syncs, an overloaded node refused nearly everything beside idle processors](slow-syncs-shut-out-reads.md)
+- [A busy Go client took a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
 - [`roll.sh` succeeded on a machine that is not in the cluster](roll-skips-misspelt-machine.md)
 - [An undo skipped keys that only lay between those of a later import](undo-skips-keys-of-no-later-import.md)
 - [An import created a key again that was deleted while it ran](import-creates-deleted-key.md)
@@ -695,6 +695,8 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
+- [Long carts that expired together took a small node beyond `--memory`](expiring-long-carts-overruns-memory.md)
 - [Survivors of two releases could store a lost cart differently](lost-cart-differs-between-releases.md)
 - [The mend of long orders took five times `--memory`, and killed one leader after another](mend-of-long-order-overruns-memory.md)
 - [Two slow followers stalled their range, and one slow range swelled the log](slow-followers-stall-or-swell.md)
@@ -713,6 +715,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A restore took 90 times its data in memory](restore-overruns-memory.md)
 - [Abandoned carts expired ever later beside many idle ranges](steady-carts-expire-ever-later.md)
 - [A few listings of holds stopped the feed for over a minute](listing-holds-stalls-the-feed.md)
+- [Millions of open carts made new leaders late, and listings fail](open-carts-slow-leaders-and-listings.md)
 - [One node that the operator's machine could not reach stopped every backup](one-dead-link-stops-backups.md)
 - [A restore to a moment just before a merge left holds late](restore-into-skip-lengthens-holds.md)
 - [A leader answered from a page that had been damaged in its memory](damaged-page-in-memory-is-served.md)
