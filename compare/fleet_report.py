@@ -133,25 +133,28 @@ class Run:
             if span.name == "load":
                 parts, ends = "leaders", self.growth_ends(span, "commands_total.write")
             elif span.name.startswith("rebuild"):
+                if moved := self.progress(span, r"([\d,]+) of ([\d,]+) replicas moved"):
+                    phases.append(Phase(span, "replicas", moved))
                 parts, ends = "receivers", self.growth_ends(span, "events_total.snapshot-ingested")
             elif span.name.startswith("catch-up"):
                 parts, ends = "leaders", self.first_zeros(span, "ranges_under_replicated")
-            elif span.name == "verify":
-                parts, ends = "ranges", self.compared_ranges(span)
+            elif span.name.startswith("verify"):
+                parts, ends = "ranges", self.progress(span, r"compared ([\d,]+) of ([\d,]+)")
             if span.name.startswith("trade"):
                 phases += self.bench_steps(span)
             elif not self.reports(span.name):
                 phases.append(Phase(span, parts, sorted(ends) or [(span.end, "")]))
         return sorted(phases, key=lambda phase: phase.span.start)
 
-    def compared_ranges(self, span: Span) -> list[tuple[float, str]]:
+    def progress(self, span: Span, pattern: str) -> list[tuple[float, str]]:
+        """Returns when each part was done, by the phase's lines that say how many of how many are."""
         ends: list[tuple[float, str]] = []
-        ranges = 0
+        parts = 0
         for time, _, text in self.log(span.name):
-            if found := re.match(r"compared (\d+) of ([\d,]+)", text):
-                ends += [(time, "")] * (int(found[1]) - len(ends))
-                ranges = int(found[2].replace(",", ""))
-        return ends + [(span.end, "")] * (ranges - len(ends))
+            if found := re.search(pattern, text):
+                done, parts = (int(number.replace(",", "")) for number in found.groups())
+                ends += [(time, "")] * (done - len(ends))
+        return ends + [(span.end, "")] * (parts - len(ends))
 
     def bench_steps(self, trade: Span) -> list[Phase]:
         """Each step begins, on a generator, when it has printed the last line of what came before."""

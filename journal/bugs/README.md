@@ -695,6 +695,8 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [A node that was late with its probes campaigned thousands of times a second](late-node-campaigns-without-end.md)
+- [`verify` left most cores idle, and an export at the peak outlasted the history](verify-leaves-cores-idle.md)
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Long carts that expired together took a small node beyond `--memory`](expiring-long-carts-overruns-memory.md)
 - [Survivors of two releases could store a lost cart differently](lost-cart-differs-between-releases.md)
