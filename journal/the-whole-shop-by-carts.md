@@ -72,7 +72,7 @@ Twelve servers are the fewest with which a zone has room for a dead neighbour's 
 ### The answers
 
 They were AMD EPYC VMs with four cores, in three zones, with a million products a store and three generators. It took 38 minutes and 41.5 core-hours. **No answer was wrong, of 260 million, and `verify` passed twice.**
-Two generators' final audits of the first trade did not end, and they left 49,819 writes unsettled. The build had [the allowance for pauses](a-pause-is-no-overload.md). Each figure is from one run.
+The first trade left 49,819 writes unsettled, and two of its three final audits did not end. The build had [the allowance for pauses](a-pause-is-no-overload.md). Each figure is from one run.
 
 | We expected | We found |
 |---|---|
