@@ -132,12 +132,15 @@ load() {
 		{ echo "rows are missing, so offer no traffic before load has passed" >&2 && return 1; }
 }
 
+# A part that fails is tried again at once, since the whole fleet would wait for it at the end.
 load-part() {
-	local loaded=$DIR/$CATALOGUE-$1.loaded
-	[[ ! -e $loaded ]] || return 0
-	admin bench "${catalogue[@]}" --load-only --ranges 1 --lanes 1 --addr "$(seeds "$1")" --interval 1m \
-		--shard "$1" --shards "$2" 2>&1 | sed -u "s/^/part $1: /"
-	touch "$loaded"
+	local loaded=$DIR/$CATALOGUE-$1.loaded attempts
+	for ((attempts = 0; attempts < 3; attempts++)); do
+		[[ ! -e $loaded ]] || return 0
+		admin bench "${catalogue[@]}" --load-only --ranges 1 --lanes 1 --addr "$(seeds "$1")" --interval 1m \
+			--shard "$1" --shards "$2" 2>&1 | sed -u "s/^/part $1: /" && touch "$loaded"
+	done
+	[[ -e $loaded ]]
 }
 
 # If TOGETHER_EVERY divides the number of generators, each has stores of only one kind, and its report says which.

@@ -52,7 +52,9 @@ Every third store is 300, where 280 were planned. That gives each kind of store 
 [`compare/rehearse.sh`](../compare/rehearse.sh) takes every step with six servers in network namespaces, on five cores.
 
 - With 20,101 nearly empty ranges, making them took 29 s, rebuilding a node's 8,160 replicas 20 s, and `verify` 33 s. A generator with 60 clients, each of which holds the whole map, took 1.7 GiB.
-- That was at 2 carts a second. At 300 the fill woke too many of the 60,000 replicas. The nodes then took each other for dead, campaigned, and did not recover. **We put that down to the five cores, wrongly:** the twelve machines did the same.
+- That was at 2 carts a second. At 300 the fill woke too many of the 60,000 replicas. The nodes then took each other for dead, and had not recovered after two minutes.
+  Syncs of 300 ms once did the same during the load, though [campaigns were then mended](bugs/late-node-campaigns-without-end.md): each node sent 40,000 to 70,000 messages a second for its waking ranges.
+  That is 10,000 replicas on less than a core, which is sixty times the whole shop's density. Two loaders failed then, so a part is now tried three times.
 - Once a server had died, a generator that had it among its seeds began 30 s late. Each client waits half a second for a silent seed, and they are dialled in turn. The scripts now leave it out.
 
 ## A rehearsal on twelve machines
