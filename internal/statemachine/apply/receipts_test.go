@@ -166,6 +166,7 @@ func TestALongOrderIsDatedNoEarlierThanItsReceiptsThoughTheClockIsTurnedBack(t *
 	n.pass(calendar.Round(m.meta.Clock) - m.meta.Clock + calendar.Grain/2)
 	n.expectOfCart("order", command.Command{Op: command.CartRelease}, "0")
 	m.meta.Clock = calendar.Round(m.meta.Clock) - calendar.Grain + time.Millisecond // as a restore does
+	n.now = m.meta.Clock
 	n.tendWhileDue("order", 100)
 	record, err := m.dedup.Find(statedb.CartName(nil, "order"))
 	must(t, err)
