@@ -22,15 +22,15 @@ We had expected to find large merges that kept every worker from emptying the jo
 
 Each row adds to the one before.
 
-| Change | 20,000 carts | 52,000 to 60,000 carts | Values of 1 MiB, at 128 MiB |
+| Change | 20,000 carts | 46,000 to 60,000 carts | Values of 1 MiB, at 128 MiB |
 |---|--:|--:|--:|
 | Before | 113 to 144% | | 99 to 110% |
 | **A compaction's turn grows with the journal's excess**, by a step for each 64th of its share, up to 64 | 102% | | |
 | **Endings wait for a full journal**, and the history is kept. The pool gives way to what is resident. | | 116% | 102 to 106% |
 | **The pool also gives way to the live heap's recent peak**, and the heap gets what it frees | 103% | 109% | 104, 114% |
-| **The store's shares leave out the binary's 40 MiB** | 103% | not run | 93 to 103%, in eight runs |
+| **The store's shares leave out the binary's 40 MiB** | 102, 103% | 105%, and once 151% | 93 to 103%, in eight runs |
 
-The first change is the cure. The journal stayed below 47 MiB, so nothing had to be refused, and the stock was free after 49 to 56 s in place of 58 to 71.
+The first change is the cure. The journal stayed below 47 MiB, so nothing had to be refused, and the stock was free after 49 to 62 s in place of 58 to 71.
 A turn is counted in steps and not in time, since the simulator's clock stands still within a task. It is one step until the journal is an eighth over its share, so an ordinary node runs as it did.
 
 The second is the bound for a disk that really is too slow. Writes that begin something are refused at twice the journal's share. Commits, releases, deletes and expiries
@@ -64,4 +64,6 @@ Other loads, at 256 MiB and before the last two changes:
 
 From about 50,000 such carts on 256 MiB, the indexes and filters that the expiries need no longer fit their share, and are read again and again.
 Heap profiles then had up to 75 MiB of indexes where the cache counted 42. By reading, a batch of look-ups keeps those that it began with, while it reads others in.
-That is bounded by the share, but counted nowhere, and it is what the pool's last megabytes go to. Ten times the carts were not run.
+Runs in memory likewise took up to 56 MiB where the journal counted about 30; who held those was not traced.
+The live heap then stays near 180 MiB, which is the most that the highest ceiling has room for. In one run of two it stayed above that, the limit was lifted, and [a node reached 151%](bugs/indexes-that-do-not-fit-overrun-memory.md).
+Ten times the carts were not run.

@@ -38,6 +38,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](fork-at-own-address.md)
 - [The history is cut under a reader that keeps up](history-gives-way.md)
 - [An import refused a description of several lines that had decimal commas](import-refuses-prices-in-multiline-cell.md)
+- [A small node whose indexes do not fit can go far beyond `--memory`](indexes-that-do-not-fit-overrun-memory.md)
 - [A planned reboot counts as a crash if its keepers restart](keeper-restart-makes-a-crash.md)
 - [A killed import cannot finish once its ids may be forgotten](late-import-cannot-finish.md)
 - [The answers to `status`, `ranges` and `verify` lay outside `--memory`](lists-outgrow-memory.md)

@@ -1,6 +1,11 @@
 package gcpace
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/larchkv/larch/internal/harness/knownissue"
+)
 
 // ceilingMiB is that of a node of 256 MiB.
 const ceilingMiB = 196
@@ -28,4 +33,17 @@ func TestAHeapThatHasOutgrownTheCeilingIsNotStarved(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAHeapJustPastItsCeilingsRoomStaysWithinATenth(t *testing.T) {
+	// Those are of a node of 256 MiB whose pool has been squeezed.
+	const highestCeilingMiB, mostHeapMiB, liveMiB = 224, 237, 186
+	rule := limitRule{ceilingBytes: highestCeilingMiB << 20}
+	var shown error
+	for range 3 * peakSamples {
+		if limitMiB := rule.next(liveMiB<<20) >> 20; limitMiB > mostHeapMiB {
+			shown = fmt.Errorf("with %d MiB live, the limit is %d", liveMiB, limitMiB)
+		}
+	}
+	knownissue.Expect(t, "indexes-that-do-not-fit-overrun-memory", shown)
 }
