@@ -49,24 +49,62 @@ func TestCompactionsKeepUpThoughTheyWaitLongForEachTurn(t *testing.T) {
 	}
 }
 
-func TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem(t *testing.T) {
-	t.Parallel()
-	const shareBytes, carts, lines, ttl, stall = 128 << 10, 300, 64, 20 * time.Second, 30 * time.Second
-	w := newSmallJournals(t, shareBytes)
+// reserveLongCarts reserves them in one range, slowly enough for the compactions, and returns their names.
+func reserveLongCarts(w *testCluster, carts int, ttl time.Duration) (names []string) {
+	const lines = 64
 	var basket []byte
 	var slowest time.Duration
 	for i := range lines {
 		key := fmt.Sprintf("0/%02d/%x", i, w.Uint64())
 		basket = command.AppendLines(basket, command.Line{Key: key, Quantity: 1})
-		delivery := command.Command{Op: command.StockAdd, ID: "delivery", N: carts}
+		delivery := command.Command{Op: command.StockAdd, ID: "delivery", N: int64(carts)}
 		w.insist(command.Request{Key: key, Commands: []command.Command{delivery}}, time.Second, w.Now(), &slowest)
 	}
 	for range carts {
 		w.Run(40 * time.Millisecond)
 		reserve := command.Command{Op: command.CartReserve, N: 1, M: ttl.Milliseconds(), Value: string(basket)}
 		q := command.Request{Key: fmt.Sprintf("0/cart/%x", w.Uint64()), Commands: []command.Command{reserve}}
+		names = append(names, q.Key)
 		w.insist(q, time.Second, w.Now(), &slowest)
 	}
+	return names
+}
+
+func TestAFollowerThatReplaysEndingsEmptiesItsJournalAsItGoes(t *testing.T) {
+	t.Parallel()
+	const shareBytes, carts = 128 << 10, 400
+	w := newSmallJournals(t, shareBytes)
+	names := reserveLongCarts(w, carts, time.Hour)
+	w.Run(time.Second)
+	id := w.RangeOf("0").ID
+	leader, _ := w.Leader(id)
+	late := w.Machines[leader.ID%3]
+	mend := w.Isolate(late)
+	var slowest time.Duration
+	for _, name := range names {
+		w.insist(requestOf(name, command.Command{Op: command.CartCommit, N: 1}), time.Second, w.Now(), &slowest)
+		w.Run(10 * time.Millisecond)
+	}
+	w.Run(time.Second)
+	_, led := w.Leader(id)
+	oneCart{w, late}.stallLeader("compact", time.Minute)
+	mend()
+	var mostBytes int64
+	hasReplayed := w.Await(time.Millisecond, 10*time.Second, func() bool {
+		mostBytes = max(mostBytes, late.Member().Host.Stats().JournalBytes)
+		s, _ := late.Replica(id)
+		return s.Applied >= led.Last
+	})
+	if !hasReplayed || mostBytes > 4*shareBytes {
+		t.Errorf("a journal with a share of %d bytes has had %d; replayed: %v", shareBytes, mostBytes, hasReplayed)
+	}
+}
+
+func TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem(t *testing.T) {
+	t.Parallel()
+	const shareBytes, carts, ttl, stall = 128 << 10, 300, 20 * time.Second, 30 * time.Second
+	w := newSmallJournals(t, shareBytes)
+	reserveLongCarts(w, carts, ttl)
 	w.Run(time.Second)
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	if open := leader.Member().Carts.Stats().OpenCarts; open != carts {

@@ -118,8 +118,19 @@ func (a *applier) applyEntries(w *replica.Work, entries []*pb.Entry, proposals *
 		if err := a.saveIfOverfull(); err != nil {
 			return err
 		}
+		if isAdmittedHere := len(ours.Calls) > 0 || a.worker.inBatch; !isAdmittedHere {
+			a.assistIfStalled()
+		}
 	}
 	return nil
+}
+
+// assistIfStalled bounds the journal under entries that this node could not refuse. A replica that has been away takes
+// thousands at once, and each that ends a long cart adds hundreds of times its own size.
+func (a *applier) assistIfStalled() {
+	if h := a.group.host; h.cfg.Store.State.WriteStalled(0) && !h.disk.IsFull() {
+		h.compactor.Assist(sched.YieldSparingly(h.cfg.Runtime))
+	}
 }
 
 // saveIfOverfull bounds a machine's memtables between any two entries. A Work is bounded by its bytes in the log, which

@@ -69,12 +69,33 @@ func (c *Compactor) step(running *statedb.Compaction) *statedb.Compaction {
 	for steps := 1; !ended && steps < c.cfg.Store.State.CompactionStepsPerTurn(); steps++ {
 		ended, err = running.Step()
 	}
-	switch {
-	case !ended:
+	if !ended {
 		return running
+	}
+	if c.noteEnded(err); err != nil {
+		return nil // until the next pass
+	}
+	return c.cfg.Store.State.NextCompaction()
+}
+
+// Assist runs one compaction that frees memory on the caller's goroutine, which waits for the disk meanwhile. It is for
+// work that fills the journal and cannot be refused: that then goes only as fast as the journal can be emptied.
+// It calls yield between its steps.
+func (c *Compactor) Assist(yield func()) {
+	running := c.cfg.Store.State.Eviction()
+	for ; running != nil; yield() {
+		if ended, err := running.Step(); ended {
+			c.noteEnded(err)
+			return
+		}
+	}
+}
+
+// noteEnded is told how a compaction has ended, and sees to the space that it has freed.
+func (c *Compactor) noteEnded(err error) {
+	switch {
 	case err != nil:
 		c.putOff("compact", err)
-		return nil // until the next pass
 	case c.cfg.Disk.Reclaiming():
 		c.flusher.Soon(c.reclaim)
 	case c.cfg.Disk.Tight(): // the inputs take their space until the next flush
@@ -82,7 +103,6 @@ func (c *Compactor) step(running *statedb.Compaction) *statedb.Compaction {
 	default:
 		c.flusher.Eventually(c.reclaim)
 	}
-	return c.cfg.Store.State.NextCompaction()
 }
 
 func (c *Compactor) reclaim() {

@@ -283,7 +283,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 		if needed > r.store.mergeQuota() {
 			return nil
 		}
-	case evict && n > 0 && sum(layers[:n]).bytes <= r.store.quota.Unclaimed()-r.store.policy.Load().LastBytes:
+	case evict && n > 0 && r.store.hasRoomToEvict(sum(layers[:n]).bytes):
 		// A merge that has no room must not keep runs in the journal, which would grow until it had none to shrink in.
 		quota, all := r.store.mergeQuota(), sum(layers)
 		if mustBeShort {
@@ -296,6 +296,23 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 		n = max(n, r.bySize(t, free, false))
 		needed = sum(layers[:n]).bytes
 	default:
+		return nil
+	}
+	claim := r.store.quota.Claim(needed)
+	if claim == nil {
+		return nil
+	}
+	return r.begin(r.newMerge(t, n), claim)
+}
+
+// evictAlone begins a Compaction of a tree's newest runs in memory, and of nothing else, or returns nil.
+func (r *Range) evictAlone(t Tree) *Compaction {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	layers := r.trees[t].current()
+	n := leading(layers, false)
+	needed := sum(layers[:n]).bytes
+	if n == 0 || !r.store.hasRoomToEvict(needed) {
 		return nil
 	}
 	claim := r.store.quota.Claim(needed)

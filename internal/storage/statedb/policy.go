@@ -191,6 +191,39 @@ func (s *Store) NextCompaction() *Compaction {
 	}
 }
 
+// Eviction begins the compaction that frees the most memory, and reads no file. It returns nil if the disk has no room
+// for that, or if other compactions have all the trees that are worth a file.
+func (s *Store) Eviction() *Compaction {
+	s.mu.Lock()
+	ranges := slices.Clone(s.ranges)
+	s.mu.Unlock()
+	largest := candidate{journalBytes: s.meanJournalBytes(len(ranges))}
+	if !s.hasRoomToEvict(largest.journalBytes) {
+		return nil
+	}
+	for _, r := range ranges {
+		for t := range trees {
+			layers := r.trees[t].current()
+			if bytes := sum(layers[:leading(layers, false)]).journalBytes; bytes > largest.journalBytes && !r.damaged {
+				largest = candidate{Range: r, tree: t, journalBytes: bytes}
+			}
+		}
+	}
+	if largest.Range == nil {
+		return nil
+	}
+	return largest.evictAlone(largest.tree)
+}
+
+// meanJournalBytes is what a tree has in the journal on average, in a store of so many ranges.
+func (s *Store) meanJournalBytes(ranges int) int64 {
+	return s.journalBytes.Load() / int64(ranges*int(trees)+1)
+}
+
+func (s *Store) hasRoomToEvict(bytes int64) bool {
+	return bytes <= s.quota.Unclaimed()-s.policy.Load().LastBytes
+}
+
 func (c candidate) start() *Compaction {
 	if c.damaged {
 		return nil
@@ -215,7 +248,7 @@ func (s *Store) candidates() []candidate {
 	excess, treeBytes := -s.journalBudget(), s.policy.Load().TreeBytes
 	smallest := int64(math.MaxInt64)
 	if s.journalBytes.Load() > s.journalBudget() {
-		smallest = s.journalBytes.Load() / int64(len(ranges)*int(trees)+1)
+		smallest = s.meanJournalBytes(len(ranges))
 	}
 	quota, overdue := s.mergeQuota(), s.overdueSegment()
 	var mayPass []candidate
