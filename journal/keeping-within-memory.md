@@ -35,6 +35,7 @@ A turn is counted in steps and not in time, since the simulator's clock stands s
 
 The second is the bound for a disk that really is too slow. Writes that begin something are refused at twice the journal's share. Commits, releases, deletes and expiries
 have an eighth of the share more, and then wait too, unless the disk is full. Followers already took no entries from the first of those limits.
+We wrongly thought that enough for them: [one that has taken thousands of endings](bugs/replayed-endings-overrun-memory.md) now compacts as it applies.
 
 With a peak that came and went, a pool that went only by what was resident grew back in between. The next peak then came faster than the pool could shrink.
 That design also had a second, higher ceiling for a heap that had outgrown the first for ten seconds. The heap was collected without a pause meanwhile, so one ceiling that moves replaced both.
@@ -50,7 +51,7 @@ Other loads, at 256 MiB and before the last two changes:
 
 ## Not built
 
-- **Have the appliers wait for memory.** That would bound every kind of entry, but reads wait behind a range's entries, and would stop too.
+- **Have leaders' appliers wait for memory,** in place of refusing. Reads wait behind a range's entries, and would stop too.
 - **Drop the history while compactions are behind,** as before. It halves what a write adds, and [costs every reader its place](bugs/history-gives-way.md).
 
 ## What it costs

@@ -696,6 +696,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [A node that replayed the endings of long carts took twice its memory](replayed-endings-overrun-memory.md)
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Long carts that expired together took a small node beyond `--memory`](expiring-long-carts-overruns-memory.md)
 - [Survivors of two releases could store a lost cart differently](lost-cart-differs-between-releases.md)
