@@ -68,6 +68,11 @@ func (k *docket) remaining() (rest []carts.Appointment) {
 // A docket that was filled while few ranges needed one may exceed today's share. It keeps the excess until all the
 // dockets together pass MaxBytes, so that dockets are seldom cut.
 func (d *Driver) addToDocket(led *ledRange, found []carts.Appointment) {
+	for _, a := range found { // a key's new hold may fall due before the one for which it has an appointment
+		if old := led.appointments[a.Subject]; old != nil && old.place != unscheduled && old.Expiry > a.Expiry {
+			d.cancel(old)
+		}
+	}
 	found = slices.DeleteFunc(found, func(a carts.Appointment) bool { return led.appointments[a.Subject] != nil })
 	if len(found) == 0 {
 		return

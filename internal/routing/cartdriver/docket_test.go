@@ -140,6 +140,21 @@ func TestSlowSurveysMakeNoExpiryLate(t *testing.T) {
 	}
 }
 
+func TestAKeyIsSettledForAHoldThatIsDueBeforeItsAppointment(t *testing.T) {
+	w := world.New(1, nil)
+	rt, r := w.Spawn(0), new(listedKeys)
+	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: 1 << 20, RoundTrip: near})
+	r.driver.Lead(1, r.survey)
+	w.Run(time.Minute)
+	long, short := keyDueAt("k", rt.Now()+55*time.Second), keyDueAt("k", rt.Now()+15*time.Second)
+	r.waiting = []carts.Appointment{short}
+	short.Key = "" // a range names no key whose hold is not due soon
+	r.driver.Update(1, []carts.Update{{Appointment: long}, {Appointment: short}}, carts.Tally{})
+	if w.Run(time.Minute); len(r.waiting) != 0 || r.latest > 100*time.Millisecond {
+		t.Errorf("%d keys wait, and one was %v late", len(r.waiting), r.latest)
+	}
+}
+
 func TestWhatIsDueNowDoesNotWaitForTheBacklog(t *testing.T) {
 	w := world.New(1, nil)
 	rt, r := w.Spawn(0), &listedKeys{backlogTime: 5 * time.Second}
