@@ -105,6 +105,7 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [On nodes that pause, an overload was left to time out](pauses-turn-overload-into-timeouts.md)
 - [One pause of a neighbour kept a slow node leading](hiccup-shields-slow-node.md)
 - [With slow syncs, an overloaded node refused nearly everything beside idle processors](slow-syncs-shut-out-reads.md)
+- [A starved follower had its leaders refuse calls to their other ranges](starved-follower-shuts-out-other-ranges.md)
 - [A busy Go client took a frozen node for one behind a narrow link](frozen-node-seems-narrow.md)
 - [`roll.sh` succeeded on a machine that is not in the cluster](roll-skips-misspelt-machine.md)
 - [An undo skipped keys that only lay between those of a later import](undo-skips-keys-of-no-later-import.md)

@@ -1,6 +1,6 @@
 # On shared machines, leaderships piled up on nodes that could not serve them
 
-**Mended in part.** It costs availability, and never an answer. The two changes below have been tested in models, and not yet on such machines.
+**Mended in part.** It costs availability, and never an answer. The changes below have been tested in models or on one machine, and not yet on such VMs.
 
 **Found by** a run on twelve shared VMs of four cores, at 12,000 carts a second, where 18,000 had held. Callers waited 2 s. Hosts took 0.6 of a core on average, and 1.5 to 2.3 from some nodes for a minute or more.
 
@@ -11,7 +11,9 @@
 | Spells of 30 to 100 s lowered one capacity after another, and each was held for five minutes. Seven nodes were at half or less, some with idle processors, and the others had no room for the zone's loss. | A node whose processors have room rises within seconds, if a neighbour is pressed. 377cd68f rose so whether or not anybody needed it, and its levels never rested. |
 | A slow node gave 485 leaderships away, nearly all to one that was refusing 17,000 commands a second. That one then refused 62,000. | It prefers a voter that is not pressed. |
 | In that case the third voter was overloaded too, so the preference would not have helped. | **Open.** To keep such ranges is one more condition in `isHealthier`, but breaks the promise that a slow node gives up all its leaderships. |
-| An overloaded node keeps its leaderships for 35 s, and then sheds about eight a second. | **Open.** That is the price of leaderships that rest. |
-| Writes waited up to a second for a starved follower. Their leader refused calls to all its ranges, beside idle processors. | **Open.** By reading, they fill the bound on calls under way, [as those that waited for syncs did](slow-syncs-shut-out-reads.md). |
+| An overloaded node keeps its leaderships for 35 s. | **Open.** That is the price of leaderships that rest: `TestSpellsOfStolenTimeChangeNothing` forbids a shorter wait. |
+| It then shed three to eight a second, where it may offer 40. A node declined them while it had over 256 KiB to apply, and was then offered none for a second. Seven of the eight nodes at full capacity had that much in 16% to 84% of their samples. | For a pressed neighbour, a node declines only from 4 MiB, where its followers begin to compete for processors. Declined offers were not counted on the VMs, so this cause is inferred, and shown only in the simulator. |
+| Writes waited up to a second for a starved follower. Their leader refused calls to all its ranges, beside idle processors. | [The bound on calls under way has room for them, and a client's throttle no longer blames them on the load.](starved-follower-shuts-out-other-ranges.md) |
 
-**Tests.** `TestANodeWithIdleProcessorsRisesWhenANeighbourIsPressed` and `TestAnAilingLeaderSparesAPressedVoter`. `TestKnownIssueCallsThatWaitForAFollowerShutOutOthers` is expected to fail.
+**Tests.** `TestANodeWithIdleProcessorsRisesWhenANeighbourIsPressed`, `TestAnAilingLeaderSparesAPressedVoter` and `TestAPressedNodeIsRelievedByNeighboursWhoseFollowersAreBusy`.
+`TestKnownIssueAnOverloadedNodeKeepsItsLeadershipsForHalfAMinute` is expected to fail.
