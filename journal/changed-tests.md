@@ -784,7 +784,7 @@ The review did not read the deleted tests of the Go client's former cart API, th
 | Test | What changed | Why |
 |---|---|---|
 | The range that the tests in `cartdriver/docket_test.go` survey | It heeds a survey's beginning and its limit, as a real one does. | [Surveys go on from one another](indexes-of-carts.md). |
-| `TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed` | It is now `…IsFoundOnceAndSettledOnce`, and bounds what the surveys find, in place of how many they are. | A survey no longer reads the whole range, so many small ones cost no more than a few. |
+| `TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed` | It is now `…IsFoundOnceAndSettledOnce`, and bounds what the surveys find. It allows 24 surveys, where it allowed 6. | A survey no longer reads the whole range, so many small ones cost no more than a few. |
 | `TestDocketsThatAreCutToShareMemoryLoseNoExpiry` | Its keys are due after 1.5 s, where it was 5. | A new leader first looks 3 s ahead, so the docket that was to be cut stayed empty. A mutant showed that. |
 | `TestAHoldFromBeforeTheUpgradeIsAttendedTo` | It takes the count of short keys from the machine. The assertion is the same. | A survey no longer counts. |
 | `tendWhileDue` | Its survey's limit is 100, where it was 10. | With a limit under 16, any page that is long overdue is left to the survey of the backlog. |
@@ -798,7 +798,7 @@ The review did not read the deleted tests of the Go client's former cart API, th
 ## Scenarios that raced the mend
 
 `recover-sells-once` and `recover-mends-after-a-recount` sent a command within 20 ms of the mend's start, and what the mend reported flipped with any change of the random draws.
-They now use `delay-mend`, so the command comes first, as their comments say. The first therefore reports a line of 0 where it had 3, and the second shows its stock-take's `TRYAGAIN`. All counts are as before.
+They now use `delay-mend`, so the command comes first, as their comments say. The first therefore reports a line of 0 where it had 3, and the second shows its stock-take's `TRYAGAIN`. All counts are as before. A further story of the first has the other order.
 
 In one story of `recover-completes-a-sale`, the mend raced a record's own check. It now waits 5 s for that. An independent review calls this slightly weaker, since the other order is no longer run, and found that it ends with the same counts.
 
@@ -815,8 +815,17 @@ In one story of `recover-completes-a-sale`, the mend raced a record's own check.
 |---|---|---|
 | `TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory`, now `TestOnlyAShortDiskCutsTheHistory` | Two rows expect the whole history where they expected none. | [Stalled compactions no longer cut it](bugs/history-gives-way.md). |
 | `TestACartWaitsToExpireWhileItsLeaderHasNoMemoryForWrites`, which was expected to fail | `TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem` replaces it. That bounds the journal under real expiries, where the old one asked for a refusal. | Expiries wait a little later than other writes do, and the old test stopped filling before that. |
-| `TestTheSmallestNodeHasRoomForItsCollectorsOvershoot`, which was expected to fail | It counts the pool that a full heap leaves, and not the pool's whole share. | The pool now gives way. |
+| `TestTheSmallestNodeHasRoomForItsCollectorsOvershoot`, which was expected to fail | It fills a real pool, and counts what is left of it beside a full heap. | The pool now gives way. An independent review showed that a first replacement passed though the pool never shrank. |
 
 ## The simulator's last look at the feed
 
 It compared the feed's sum with the counts while requests that had been held up could still arrive. In one seed of 600 a stock-take came between the two. It now waits for the last such request first, and then checks as before.
+
+## Smaller changes that an independent review listed
+
+It found none of them looser.
+
+- The simulator's even seeds take shortcuts on any backlog.
+- The scripted nodes of the packages' tests match more requests, and assert the key.
+- Cases were added to the tests of chores, of the packages' links, of the follower and of a node's problems.
+- Six tests are no longer expected to fail: in `tight_test.go`, `failover_test.go`, `limit_test.go` and `receipts_test.go`, and the scenarios `power-cut-with-bad-page` and `crashed-learner-is-replaced`. The one in `limit_test.go` has lost its control without pauses, and the last its write during the repair.

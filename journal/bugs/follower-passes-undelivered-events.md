@@ -30,5 +30,5 @@ would cover the second. `--exec` has a true acknowledgement.
 **Tests.** `TestAFollowerPassesNothingThatItsReaderMayHaveLost`, `TestAFollowerRefusesAnOutputThatConfirmsNothing`, `TestAFollowerFailsOnceItsClusterHasBeenReplaced` and `TestAFollowersCommandAndItsChildrenEndWithIt`.
 `TestKnownIssueAReaderThatQueuesTwoBatchesAndCrashesLosesTheFirst` is expected to fail.
 
-**A named pipe.** A later review restarted the reader of a FIFO at once, and lost 18 of 21 events: the follower looked for a hang-up only between its reads of the feed. It now waits for one all the time.
+**A named pipe.** A later review restarted the reader of a FIFO at once, and lost 18 of 21 events: the follower looked for a hang-up only between its reads of the feed. It now waits for one all the time. A follower that is frozen throughout the change of readers still misses it, since the kernel keeps no record of a hang-up.
 A shell that keeps the pipe open while it restarts the reader shows no hang-up, and needs `--exec`. The test is `TestAFollowerNoticesThatItsNamedPipeHasHadAnotherReader`.

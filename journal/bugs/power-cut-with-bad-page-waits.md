@@ -19,4 +19,4 @@ One whose log is damaged too, or ends before its state, does not answer.
 **What stays.** A witness applies nothing. So it cannot answer for the child of a split that it had yet to flush, nor while a change of members is committed and not applied. Those ranges still wait for `larch recover --excuse`.
 So do all of a node's, as an independent review showed, if [the damage condemns its whole store](two-bad-pages-stop-cluster.md). Its descriptors may be lost then, and it opens no log.
 
-**Tests.** `TestAPowerCutToAllHealsThoughOneNodeHasLostAFile`, and the scenario `power-cut-with-bad-page`. In its second story only the witness has a confirmed write.
+**Tests.** `TestAPowerCutToAllHealsThoughOneNodeHasLostAFile`, and the scenario `power-cut-with-bad-page`. In its second story only the witness has a confirmed write. `known-issue-power-cut-with-bad-page-waits` is expected to fail, with a lost file of Pebble.

@@ -122,6 +122,9 @@ func TestACrowdBeyondItsDocketIsFoundOnceAndSettledOnce(t *testing.T) {
 		t.Errorf("after %d commands and %d findings, %d keys wait, and the docket has %d bytes",
 			r.settles, r.findings, len(r.waiting), r.driver.docketBytes)
 	}
+	if r.surveys > 24 {
+		t.Errorf("that took %d surveys", r.surveys)
+	}
 }
 
 // A node with millions of open carts takes seconds to survey all its ranges.

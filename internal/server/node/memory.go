@@ -99,27 +99,31 @@ func (d *memoryDivider) run() {
 		// While the heap lends, or the memory is nearly full, a flood must not be able to fill a tenth of it between
 		// two looks.
 		watchfulPeriod, idlePeriod = 20 * time.Millisecond, 250 * time.Millisecond
-		nearlyFullPercent          = 90
 		// The live heap counts as its recent peak, which takes about fadeTime to fade. So the pool is not always changing size.
 		fadeTime = 2 * time.Minute
 	)
 	var peakLiveBytes int64
 	for period := idlePeriod; ; cadence.Sleep(period) {
 		peakLiveBytes = max(gcpace.LiveBytes(), peakLiveBytes-peakLiveBytes/int64(fadeTime/period))
-		heapBytes, poolBytes := d.budget.divide(peakLiveBytes, d.pool.DemandBytes())
-		ceilingBytes, shareBytes := d.budget.squeeze(peakLiveBytes)
-		residentBytes := resident.Bytes()
-		lends, isNearlyFull := poolBytes > d.budget.leastPool(), residentBytes > int64(d.budget)/100*nearlyFullPercent
-		if period = idlePeriod; lends || isNearlyFull {
+		if period = idlePeriod; d.adjust(peakLiveBytes, resident.Bytes()) {
 			period = watchfulPeriod
 		}
-		// What is live is known only after a collection, so the pool also gives way to whatever is resident now.
-		othersBytes := residentBytes - d.pool.ResidentBytes()
-		if shareBytes = min(shareBytes, d.budget.poolShareBeside(othersBytes)); lends {
-			shareBytes = max(shareBytes, min(poolBytes, int64(d.budget)-othersBytes))
-		}
-		d.pool.SetLimit(shareBytes)
-		d.ceilingBytes.Store(ceilingBytes)
-		d.heapBytes.Store(heapBytes)
 	}
+}
+
+// adjust sets the limits, and reports whether the heap lends or the memory is nearly full.
+func (d *memoryDivider) adjust(liveBytes, residentBytes int64) (needsWatching bool) {
+	const nearlyFullPercent = 90
+	heapBytes, poolBytes := d.budget.divide(liveBytes, d.pool.DemandBytes())
+	ceilingBytes, shareBytes := d.budget.squeeze(liveBytes)
+	lends := poolBytes > d.budget.leastPool()
+	// What is live is known only after a collection, so the pool also gives way to whatever is resident now.
+	othersBytes := residentBytes - d.pool.ResidentBytes()
+	if shareBytes = min(shareBytes, d.budget.poolShareBeside(othersBytes)); lends {
+		shareBytes = max(shareBytes, min(poolBytes, int64(d.budget)-othersBytes))
+	}
+	d.pool.SetLimit(shareBytes)
+	d.ceilingBytes.Store(ceilingBytes)
+	d.heapBytes.Store(heapBytes)
+	return lends || residentBytes > int64(d.budget)/100*nearlyFullPercent
 }

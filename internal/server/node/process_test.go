@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
+
+	"github.com/larchkv/larch/internal/storage/bufferpool"
 )
 
 func TestANodeUsesOnlyTheCoresThatItsMemoryAllows(t *testing.T) {
@@ -90,8 +92,18 @@ func residentBytes(t *testing.T) int64 {
 // FitProcess leaves half of the tenth that a node may go over for that overshoot.
 func TestTheSmallestNodeHasRoomForItsCollectorsOvershoot(t *testing.T) {
 	for _, m := range []memoryBudget{MinMemoryBytes, 2 * MinMemoryBytes} {
-		if besideHeap := m.mostHeap() + binaryBytes; besideHeap+m.poolShareBeside(besideHeap) > int64(m)/100*105 {
-			t.Errorf("of %d bytes, the heap, the pool and the binary leave none", m)
+		d := newMemoryDivider(m)
+		pages := int(m.leastPool() / 1024)
+		table := d.pool.NewTable(bufferpool.Lasting, pages, 0)
+		for page := 0; page < pages && table.Load(page, nil, make([]byte, 2048)); page++ {
+		}
+		fullBytes, othersBytes := d.pool.ResidentBytes(), m.mostHeap()+binaryBytes
+		if fullBytes < m.leastPool()/2 {
+			t.Fatalf("the pool took only %d bytes", fullBytes)
+		}
+		d.adjust(0, othersBytes+fullBytes)
+		if poolBytes := d.pool.ResidentBytes(); othersBytes+poolBytes > int64(m)/100*105 {
+			t.Errorf("of %d bytes, the heap, the binary and a pool of %d leave none", m, poolBytes)
 		}
 	}
 }

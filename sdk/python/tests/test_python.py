@@ -220,8 +220,8 @@ class PythonTest(unittest.TestCase):
             return found if host == "node.test" else look_up(host, *more, **options)
 
         self.enterContext(unittest.mock.patch("socket.getaddrinfo", resolver))
-        with larchkv.Client(f"node.test:{ADDRESSES.rpartition(':')[2]}", timeout=1) as larch:
-            self.assertRaises(larchkv.NotAppliedError, larch.stock_get, self.key)
+        with larchkv.Client(f"node.test:{ADDRESSES.rpartition(':')[2]}", timeout=5) as larch:
+            self.assertRaisesRegex(larchkv.NotAppliedError, "may be a stranger", larch.stock_get, self.key)
 
     def test_a_silent_address_of_a_name_is_passed_over(self) -> None:
         port = int(ADDRESSES.rpartition(":")[2])

@@ -148,5 +148,6 @@ test("a stranger among the addresses of a name gets no command", async t => {
 test("one host of a name is not believed for its silent others", async t => {
   const found = ["127.0.0.1", "127.0.0.3", "127.0.0.4"].map(address => ({address, family: 4}));
   t.mock.method(dns, "lookup", (_host, _options, done) => setImmediate(done, null, found));
-  await assert.rejects(new Client(`node.test:${addresses.split(":").at(-1)}`, {timeoutMs: 1000}).stockGet("k"), NotAppliedError);
+  const client = new Client(`node.test:${addresses.split(":").at(-1)}`, {timeoutMs: 5000});
+  await assert.rejects(client.stockGet("k"), error => error instanceof NotAppliedError && /may be a stranger/.test(error.message));
 });
