@@ -28,7 +28,7 @@ lint-sdk: sdk-tools ## ruff on all Python, ESLint on the TypeScript package and 
 	@set -e; [ -n "$(SDK_PYTHON)" ] || { echo "SKIPPED, for want of Python's tools: ruff, mypy"; exit 0; }; set -x; \
 		"$(SDK_PYTHON)" -m ruff check .; \
 		"$(SDK_PYTHON)" -m ruff format --check sdk examples; \
-		"$(SDK_PYTHON)" -m mypy --strict --cache-dir out/sdk/mypy sdk/python/src sdk/python/tests examples/python compare/fleet.py compare/bulk.py
+		"$(SDK_PYTHON)" -m mypy --strict --cache-dir out/sdk/mypy sdk/python/src sdk/python/tests examples/python compare/*.py
 	@set -e; [ -n "$(SDK_NODE_BIN)" ] || { echo "SKIPPED, for want of Node.js and npm: ESLint, tsc"; exit 0; }; set -x; \
 		$(SDK_NODE_BIN)/eslint -c sdk/typescript/eslint.config.js sdk/typescript examples/node; \
 		$(SDK_NODE_BIN)/tsc -p sdk/typescript --noEmit
