@@ -829,3 +829,4 @@ It found none of them looser.
 - The scripted nodes of the packages' tests match more requests, and assert the key.
 - Cases were added to the tests of chores, of the packages' links, of the follower and of a node's problems.
 - Six tests are no longer expected to fail: in `tight_test.go`, `failover_test.go`, `limit_test.go` and `receipts_test.go`, and the scenarios `power-cut-with-bad-page` and `crashed-learner-is-replaced`. The one in `limit_test.go` has lost its control without pauses, and the last its write during the repair.
+- In `TestCallsThatKeepExpiringUnreadAreAnOverloadAndOneBurstOfThemIsNot`, the calls now [come from a backlog](bugs/hasty-client-overloads-idle-nodes.md), as its name says. That review did not see this change.

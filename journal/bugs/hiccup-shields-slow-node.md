@@ -13,4 +13,8 @@ That rule alone had a withdrawal in 3 seeds of 15, as pauses began on all nodes 
 
 **The cost.** As pauses begin on all nodes, 1 seed of 24 has one node withdraw, where none did. A node whose neighbours keep pausing is still excused: its worst two seconds look the same as theirs.
 
-**Test.** `TestHiccupsOfANeighbourDoNotExcuseANodeThatKeepsPausing`.
+**A neighbour that is well again.** A second review had one node pause for 10 s, and run well for 15. Another that then turned slow led for 29 s, since 25 pauses take 150 s to fade to two.
+A habit now lapses after ten seconds without a pause. To end it after five of the node's own intervals would need no constant, but would move leaderships with each spell where hosts steal in turn.
+So a node that turns slow within seven seconds of a neighbour's recovery leads for up to ten.
+
+**Tests.** `TestHiccupsOfANeighbourDoNotExcuseANodeThatKeepsPausing` and `TestANeighbourThatIsWellAgainExcusesNobody`.

@@ -157,6 +157,7 @@ type Quota struct {
 	underWay, taken  int64
 	credit, favoured int64 // the limit's when the quota was opened, and the reserves that have used some
 	refused, expired uint64
+	isLate           bool // the stage's tasks, at the last sample
 	isOverloaded     bool
 }
 
@@ -174,7 +175,7 @@ func (c *Controller) Open(stage Stage, underWay int64) Quota {
 	}
 	return Quota{
 		controller: c, stage: stage, bounds: l.inForce(), underWay: underWay,
-		credit: l.credit.Load(), isOverloaded: l.overloaded(now),
+		credit: l.credit.Load(), isOverloaded: l.overloaded(now), isLate: l.isLate.Load(),
 	}
 }
 
@@ -210,10 +211,14 @@ func (q *Quota) Take(a Arrival) bool {
 	return true
 }
 
-// NoteExpired counts a command whose deadline passed before the node came to it, and reports whether the stage is
+// NoteExpired takes a command whose deadline passed before the node came to it, and reports whether the stage is
 // overloaded. A pause leaves one burst of such commands. If they keep coming, the queue is as long as callers wait.
-func (q *Quota) NoteExpired() (isOverloaded bool) {
-	q.expired++
+//
+// A command that has met no queue here has expired on its way, and says nothing of the node's load.
+func (q *Quota) NoteExpired(backlogMillis uint16) (isOverloaded bool) {
+	if q.isLate || int64(backlogMillis) > target.Milliseconds() {
+		q.expired++
+	}
 	return q.isOverloaded
 }
 

@@ -134,6 +134,7 @@ type limit struct {
 	underWay             atomic.Int64 // when a quota was last opened, or notOpened if none was since the last sample
 	admitted, refused    atomic.Int64 // since the last sample
 	expired              atomic.Int64 // likewise; see Quota.NoteExpired
+	isLate               atomic.Bool  // at the last sample
 
 	// These are under Controller.mu.
 	floorEndsAt                  float64
@@ -192,6 +193,7 @@ func (l *limit) adjust(now, elapsed time.Duration, seen reading) {
 		t.underWay = l.queue.underWay
 	}
 	isLate, isRefusing := delay > target, l.refusing(now)
+	l.isLate.Store(isLate)
 	l.queue.follow(elapsed, isLate, t)
 	l.elsewhere.follow(elapsed, !isLate && seen.followersLag < 1, t.underWay)
 	expired := l.expired.Swap(0)

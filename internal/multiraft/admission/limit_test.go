@@ -23,21 +23,33 @@ func TestAPauseDoesNotEndARunOfRefusals(t *testing.T) {
 	}
 }
 
+// expire has a call expire every millisecond.
+func (n *node) expire(d, backlog time.Duration) (isOverloaded bool) {
+	for range d / time.Millisecond {
+		quota := n.Open(Serving, leastCalls)
+		isOverloaded = quota.NoteExpired(uint16(backlog.Milliseconds()))
+		quota.Close()
+		n.Run(time.Millisecond)
+	}
+	return isOverloaded
+}
+
+func TestCallsThatExpireOnTheirWayAreNoOverload(t *testing.T) {
+	n := newNode()
+	if n.expire(10*responseTime, 0) {
+		t.Error("an idle node is taken to be overloaded")
+	}
+	if n.main.wait = 3 * target; !n.expire(2*responseTime, 0) {
+		t.Error("calls that expire behind late tasks are no overload either")
+	}
+}
+
 func TestCallsThatKeepExpiringUnreadAreAnOverloadAndOneBurstOfThemIsNot(t *testing.T) {
 	n := newNode()
-	expire := func(d time.Duration) (isOverloaded bool) {
-		for range d / time.Millisecond {
-			quota := n.Open(Serving, 0)
-			isOverloaded = quota.NoteExpired()
-			quota.Close()
-			n.Run(time.Millisecond)
-		}
-		return isOverloaded
-	}
-	if expire(responseTime / 2) {
+	if n.expire(responseTime/2, 2*target) {
 		t.Error("a burst is taken for an overload")
 	}
-	if !expire(responseTime) {
+	if !n.expire(responseTime, 2*target) {
 		t.Error("the overload is not found")
 	}
 	if share := n.limits[Serving].share; share > 2*leastShare {

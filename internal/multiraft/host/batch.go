@@ -181,7 +181,7 @@ func (b *batch) refuse(c *command.Call, status command.Status, cause command.Cau
 // refuseExpired turns away a call whose deadline has passed. If the load is to blame, its router must hear of that, or
 // it would go on sending more than the node can even read in time.
 func (b *batch) refuseExpired(c *command.Call) {
-	if isOverloaded := b.quota.NoteExpired(); isOverloaded {
+	if isOverloaded := b.quota.NoteExpired(c.BacklogMillis); isOverloaded {
 		b.refuse(c, command.Overloaded, command.NodeLoad)
 	} else {
 		b.refuse(c, command.Unavailable, command.NoCause)

@@ -16,6 +16,10 @@ const pauseTimes = 5
 // slow, since it must be late in each part of a window.
 const hiccups = parts - 1
 
+// habitLapses is for how long a node must have run without a pause to count as steady again, however many it had.
+// Machines whose hosts steal from them in turn are calm for some seconds, and would lead no better for that.
+const habitLapses = 10 * time.Second
+
 // pauses is how a node has stood still, going by the stamps of its probes. Those are readings of its own clock, one for
 // each tick, so neither a slow link nor a pause of the observer's is held against it.
 type pauses struct {
@@ -64,7 +68,7 @@ func (d *detector) pausesLikeOthers(now time.Duration, links []*link) bool {
 		}
 		if d.pauses.lost < pauseTimes*l.pauses.lost {
 			alike++
-			if l.pauses.count > hiccups {
+			if l.pauses.count > hiccups && now-l.pauses.endedAt < habitLapses {
 				alikeByHabit++
 			}
 		}

@@ -223,3 +223,20 @@ func TestHiccupsOfANeighbourDoNotExcuseANodeThatKeepsPausing(t *testing.T) {
 		}
 	}
 }
+
+func TestANeighbourThatIsWellAgainExcusesNobody(t *testing.T) {
+	c := newTrio()
+	stutter := func(n *loaded, pauses int) {
+		for range pauses {
+			n.process.Pause()
+			c.Run(150 * time.Millisecond)
+			n.process.Resume()
+			c.Run(250 * time.Millisecond)
+		}
+	}
+	stutter(c.nodes[2], 50)
+	c.Run(8 * time.Second)
+	if stutter(c.nodes[1], 7); c.nodes[1].Slow() == "" {
+		t.Error("it is not found slow within three seconds")
+	}
+}
