@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"time"
 
@@ -309,15 +308,16 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster, as clusterFl
 
 // load has every shard split, which is harmless to repeat, so that none loads into ranges that are not yet there.
 func (c *benchCmd) load(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
-	if c.Ledger != "" {
-		if err := os.Remove(c.Ledger); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	load := func() error {
+		if err := c.arrange(ctx, cluster, b.Catalogue()); err != nil {
 			return err
 		}
+		return b.Load(ctx)
 	}
-	if err := c.arrange(ctx, cluster, b.Catalogue()); err != nil {
-		return err
+	if c.Ledger == "" {
+		return load()
 	}
-	return b.Load(ctx)
+	return bench.LoadWithLedger(c.Ledger, load)
 }
 
 // arrange makes a cluster ready for a catalogue that is about to be loaded. Whatever the shop asks of a cluster's

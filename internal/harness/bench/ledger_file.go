@@ -42,6 +42,21 @@ func (b *Bench) ledgerHeading() string {
 		c.Name, c.Keys, c.Stores, b.cfg.Shard, b.cfg.Shards, division)
 }
 
+// unfinishedLoad stands in a ledger file for its heading, from the beginning of a load to its end.
+const unfinishedLoad = "unfinished load\n"
+
+// LoadWithLedger runs a load, and deletes the ledger file of the last. Unless the load succeeds, it leaves a file that
+// OpenLedger refuses, since a later run would take every missing row for a wrong answer.
+func LoadWithLedger(path string, load func() error) error {
+	if err := os.WriteFile(path, []byte(unfinishedLoad), 0o644); err != nil {
+		return err
+	}
+	if err := load(); err != nil {
+		return err
+	}
+	return os.Remove(path)
+}
+
 // OpenLedger takes up what earlier runs of this shard knew of Larchmont's counts. Every run since the
 // load must have used the file; if there is none, the catalogue is taken to be as it was loaded.
 func (b *Bench) OpenLedger(path string) error {
@@ -78,6 +93,9 @@ func (b *Bench) readLedger(file *os.File) error {
 	if heading == "" && err == io.EOF {
 		_, err := file.WriteString(b.ledgerHeading())
 		return err
+	}
+	if heading == unfinishedLoad {
+		return errors.New("the catalogue's load did not finish, so run it again without --reuse")
 	}
 	if heading != b.ledgerHeading() {
 		return fmt.Errorf("it is the %.100q, not the %q", heading, b.ledgerHeading())
