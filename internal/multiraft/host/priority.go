@@ -43,7 +43,9 @@ func (b *behindPool) get(h *Host) sched.Pool {
 	return b.pool
 }
 
-func (h *Host) isFarBehind() bool { return h.memory.applyBacklog.Load() > farBehindBytes }
+func (h *Host) isFarBehind() bool {
+	return h.memory.applyBacklog.Load() > farBehindBytes || h.janitor.shortcuts.hasPutOff.Load()
+}
 
 func (h *Host) followersLag() float64 { return float64(h.memory.applyBacklog.Load()) / farBehindBytes }
 

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/formats"
@@ -19,7 +20,10 @@ import (
 // quicker, so the two race: the follower asks for a shortcut, and goes on replaying. A shortcut that is overtaken is
 // given up. One that arrives takes the place of the entries that it covers, in the apply queue. The replica does not
 // stop and its log does not change, so it votes and acknowledges throughout, and its leader's raft knows nothing of it.
-// See journal/shortcuts.md.
+//
+// What a range replays before its shortcut arrives is wasted, and its saves and compactions take the disk from the
+// copy. So a node's ranges stand in one line. Shortcuts begin at the front, the replay begins at the back, and the ranges
+// between them wait. See journal/shortcuts.md.
 
 const (
 	// copyCheapness is about how many bytes of files are copied in the processor time that replays one byte of the log.
@@ -27,12 +31,17 @@ const (
 	// largeShortcutsAtOnce keep a link and a disk busy. More would only arrive later, with more to replay after them.
 	// A snapshot that is not large counts as a part of one, and at least as leastShortcutBytes.
 	largeShortcutsAtOnce, leastShortcutBytes = 4, snapshot.LargeBytes / 8
+	// queuesPerPass is more full apply queues than a processor replays between two of the janitor's passes.
+	queuesPerPass = 8
 )
 
 // shortcuts chooses the followers that ask for one. It belongs to the janitor's pass.
 type shortcuts struct {
 	host    *Host
 	replays map[*group]replayStart // of the followers that had a backlog at the last pass, and no snapshot on its way
+	waiting []*group               // those that are put off
+
+	hasPutOff atomic.Bool // any goroutine may read this
 }
 
 // replayStart is when a follower was first seen to have its present backlog, and what it had applied by then.
@@ -47,28 +56,65 @@ func (r replayStart) outlasts(more time.Duration, s *Status, now time.Duration) 
 	return lasted >= more/10 && left*lasted.Seconds() >= done*more.Seconds()
 }
 
+func (g *group) takesShortcuts() bool {
+	return g.id != keyspace.DirectoryRange && g.Format() >= formats.V12
+}
+
+// laggard is a follower that has a backlog.
+type laggard struct {
+	group                     *group
+	unappliedBytes, diskBytes int64
+}
+
+// benefit is the processor time of the replay over that of a shortcut.
+func (l laggard) benefit() float64 {
+	return float64(l.unappliedBytes) * copyCheapness / float64(max(l.diskBytes, 1))
+}
+
+// placeBytes is what its shortcut counts as, of largeShortcutsAtOnce.
+func (l laggard) placeBytes() int64 {
+	return min(max(l.diskBytes, leastShortcutBytes), snapshot.LargeBytes)
+}
+
 // review asks for the shortcuts that skip the most entries for their size, as far as there are places for them.
 func (c *shortcuts) review() {
-	h, before := c.host, c.replays
-	if c.replays = nil; h.memory.applyBacklog.Load() == 0 {
+	h := c.host
+	if h.memory.applyBacklog.Load() == 0 && !c.hasPutOff.Load() {
+		c.replays = nil
 		return
 	}
-	type candidate struct {
-		group   *group
-		bytes   int64
-		benefit float64
+	receiving, wanting, replaying := c.sortLaggards()
+	placesBytes := int64(largeShortcutsAtOnce * snapshot.LargeBytes)
+	for _, l := range receiving {
+		placesBytes -= l.placeBytes()
 	}
-	var candidates []candidate
-	now, placesBytes := h.cfg.Runtime.Now(), int64(largeShortcutsAtOnce*snapshot.LargeBytes)
-	placeOf := func(bytes int64) int64 { return min(max(bytes, leastShortcutBytes), snapshot.LargeBytes) }
+	for _, l := range wanting {
+		if placesBytes > 0 {
+			placesBytes -= l.placeBytes()
+			l.group.do((*replica.Replica).AskForShortcut)
+		}
+	}
+	// Only shortcuts that do come are waited for. A backlog that pins the log cannot wait at all.
+	var line []laggard
+	if len(receiving) > 0 && !h.janitor.backlogPinsLog.Load() {
+		line = slices.Concat(receiving, wanting)
+	}
+	c.putOff(c.beyondReplay(line, replaying))
+}
+
+// sortLaggards returns the followers whose snapshots are on their way, those that want a shortcut in the order of their
+// benefit, and those that have a backlog only to replay.
+func (c *shortcuts) sortLaggards() (receiving, wanting, replaying []laggard) {
+	h, before, now := c.host, c.replays, c.host.cfg.Runtime.Now()
 	c.replays = map[*group]replayStart{}
 	for _, g := range h.ranges.all() {
-		if !g.hasBacklog.Load() || !g.follows() || g.id == keyspace.DirectoryRange || g.Format() < formats.V12 {
+		if !g.hasBacklog.Load() || !g.follows() || !g.takesShortcuts() {
 			continue
 		}
 		s := g.status()
+		l := laggard{g, int64(s.UnappliedBytes), s.DiskBytes}
 		if h.ranges.isReceiving(g.id) {
-			placesBytes -= placeOf(s.DiskBytes)
+			receiving = append(receiving, l)
 			continue
 		}
 		start, wasWatched := before[g]
@@ -76,21 +122,52 @@ func (c *shortcuts) review() {
 			start = replayStart{now, s.Applied}
 		}
 		c.replays[g] = start
-		benefit := float64(s.UnappliedBytes) * copyCheapness / float64(max(s.DiskBytes, 1))
 		published := g.Published()
 		changesAhead := published != nil && published.Epoch > s.Range.Epoch // which no shortcut may skip
-		if !changesAhead && start.outlasts(h.cfg.LongReplay, &s, now) && benefit > 1 {
-			candidates = append(candidates, candidate{g, s.DiskBytes, benefit})
-		}
-	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.benefit, a.benefit) })
-	for _, next := range candidates {
 		// A shortcut is only good to have, and costs the sender much more if its files do not fit here as they are.
-		if placesBytes > 0 && !h.disk.Tight() && next.bytes <= h.cfg.Store.State.RoomForFiles() {
-			placesBytes -= placeOf(next.bytes)
-			next.group.do((*replica.Replica).AskForShortcut)
+		fits := !h.disk.Tight() && l.diskBytes <= h.cfg.Store.State.RoomForFiles()
+		isWorthwhile := start.outlasts(h.cfg.LongReplay, &s, now) && l.benefit() > 1
+		if !changesAhead && fits && isWorthwhile {
+			wanting = append(wanting, l)
+		} else {
+			replaying = append(replaying, l)
 		}
 	}
+	slices.SortStableFunc(wanting, func(a, b laggard) int { return cmp.Compare(b.benefit(), a.benefit()) })
+	return receiving, wanting, replaying
+}
+
+// beyondReplay returns the front of the line for shortcuts. The replay takes from the back as many as keep the
+// processors busy until the next pass, together with those that are replaying in any case.
+func (c *shortcuts) beyondReplay(line, replaying []laggard) []laggard {
+	cores := max(c.host.cfg.Cores, 1)
+	ranges, bytes := len(replaying), int64(0)
+	for _, l := range replaying {
+		bytes += l.unappliedBytes
+	}
+	enoughBytes := int64(cores) * queuesPerPass * c.host.cfg.ApplyBytes
+	for len(line) > 0 && (ranges <= cores || bytes < enoughBytes) {
+		ranges, bytes, line = ranges+1, bytes+line[len(line)-1].unappliedBytes, line[:len(line)-1]
+	}
+	return line
+}
+
+// putOff has these followers leave their backlogs in the log, and all others apply theirs.
+func (c *shortcuts) putOff(laggards []laggard) {
+	before := c.waiting
+	c.waiting = nil
+	isNamed := make(map[*group]bool, len(laggards))
+	for _, l := range laggards {
+		l.group.isPutOff.Store(true)
+		c.waiting, isNamed[l.group] = append(c.waiting, l.group), true
+	}
+	for _, g := range before {
+		if !isNamed[g] {
+			g.isPutOff.Store(false)
+			g.stepper.Wake()
+		}
+	}
+	c.hasPutOff.Store(len(laggards) > 0)
 }
 
 // sendShortcut answers ShortcutWanted, unless that member is being sent one. It runs in a step.

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// These tests are of a node with one core, that is behind in many ranges at once.
+
+// manyLaggards is a slowFollower with many ranges, each of which has one key.
+type manyLaggards struct {
+	*slowFollower
+	keys       []string
+	writeBytes int // so many that each write is applied by itself
+	period     time.Duration
+}
+
+// newManyLaggards makes a node that applies twice as fast as the writes come.
+func newManyLaggards(t *testing.T, ranges int, applyBytes int64, period time.Duration) *manyLaggards {
+	tuning := host.DefaultTuning(1, 256<<20)
+	tuning.ApplyBytes = applyBytes
+	c := customTestCluster(t, 1, func(cfg *cluster.Config) { cfg.Host = tuning })
+	for _, m := range c.Machines {
+		m.Disk.Size, m.Disk.Free = 100<<30, 90<<30
+	}
+	leader, _ := c.Leader(c.RangeOf("0").ID)
+	w := &manyLaggards{slowFollower: &slowFollower{testCluster: c, slow: c.Machines[leader.ID%3]}}
+	for i := range ranges {
+		key := fmt.Sprintf("9/%03d", i)
+		c.Require("a split", time.Minute, func() bool {
+			if leader, _ := c.Leader(c.RangeOf(key).ID); leader != nil {
+				leader.Do(func(m *core.Member) { m.Split(key, func(error) {}) })
+			}
+			c.Run(100 * time.Millisecond)
+			return c.RangeOf(key).Start == key
+		})
+		w.keys = append(w.keys, key)
+	}
+	c.Run(2 * tuning.FlushPeriod) // so that a restart replays no split
+	w.writeBytes, w.period, w.applyTime = int(applyBytes/8), period, period/2
+	var busyUntil time.Duration // the workers share the one core
+	trap := &cluster.Trap{Event: observe.ApplyStarting}
+	trap.Spring = func() error {
+		w.slow.Set(trap)
+		busyUntil = max(busyUntil, w.Now()) + w.applyTime
+		w.Sleep(busyUntil - w.Now())
+		return nil
+	}
+	w.slow.Set(trap)
+	return w
+}
+
+func (w *manyLaggards) writeUntil(done func() bool) {
+	set := command.Command{Op: command.Set, Value: strings.Repeat("x", w.writeBytes)}
+	for ; !done() && w.Failure() == nil; w.Run(w.period) {
+		w.serial++
+		request := command.Request{Key: w.keys[w.serial%len(w.keys)], Commands: []command.Command{set}}
+		w.insist(request, time.Second, w.Now(), &w.slowestWrite)
+	}
+}
+
+func (w *manyLaggards) writeFor(d time.Duration) {
+	end := w.Now() + d
+	w.writeUntil(func() bool { return w.Now() >= end })
+}
+
+// miss has the slow node miss the writes of three minutes, which it would need as long to replay.
+func (w *manyLaggards) miss() {
+	w.slow.Kill()
+	w.writeFor(3 * time.Minute)
+	w.slow.Start()
+}
+
+func (w *manyLaggards) requireReadyWithin(d time.Duration) {
+	end := w.Now() + d
+	w.writeUntil(func() bool { return w.slow.Ready() || w.Now() >= end })
+	w.Require("its readiness", time.Millisecond, w.slow.Ready)
+}
+
+// stallSnapshots lets snapshots begin and go on, but never get further.
+func (w *manyLaggards) stallSnapshots() {
+	const chunkKind = 3
+	w.Net.Lose = func(topic peer.Topic, message []byte) bool { return topic == peer.Snapshot && message[0] == chunkKind }
+}
+
+// standingStill writes for some seconds, and returns the ranges in which the slow node applies nothing meanwhile.
+func (w *manyLaggards) standingStill() (ids []keyspace.RangeID) {
+	before := w.slow.Member().Host.Replicas()
+	w.writeFor(10 * time.Second)
+	for _, s := range before {
+		if now, _ := w.slow.Member().Host.Replica(s.Range.ID); now.Applied == s.Applied && s.Applied < s.Committed {
+			ids = append(ids, s.Range.ID)
+		}
+	}
+	return ids
+}
+
+// No range misses as much as ApplyBytes, but together they miss more than the apply queues can hold.
+func TestANodeThatIsALittleBehindInManyRangesTakesShortcuts(t *testing.T) {
+	t.Parallel()
+	w := newManyLaggards(t, 48, 1<<20, 750*time.Millisecond)
+	w.miss()
+	w.requireReadyWithin(time.Minute)
+	if taken := w.slow.Events[observe.SnapshotInstalled]; taken < len(w.keys)/2 {
+		t.Errorf("it took %d snapshots", taken)
+	}
+	w.requireCaughtUp()
+}
+
+// newPutOff returns a node that has just come back, and leaves most of its ranges alone while it awaits shortcuts.
+func newPutOff(t *testing.T) *manyLaggards {
+	w := newManyLaggards(t, 12, 32<<10, 200*time.Millisecond)
+	w.stallSnapshots()
+	w.miss()
+	w.writeFor(10 * time.Second)
+	waiting := w.standingStill()
+	if len(waiting) < len(w.keys)/2 || len(waiting) == len(w.keys) {
+		t.Fatalf("%d ranges of %d are not being replayed", len(waiting), len(w.keys))
+	}
+	return w
+}
+
+func TestTheReplayReachesEveryRangeWhoseShortcutNeverArrives(t *testing.T) {
+	t.Parallel()
+	w := newPutOff(t)
+	w.requireReadyWithin(3 * time.Minute)
+	w.requireCaughtUp()
+}
+
+func TestNoRangeIsPutOffWhileNoShortcutIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	w := newPutOff(t)
+	w.loseSnapshots()
+	w.writeFor(10 * time.Second)
+	if waiting := w.standingStill(); len(waiting) > 0 {
+		t.Errorf("the ranges %v still wait", waiting)
+	}
+	w.requireCaughtUp()
+}
