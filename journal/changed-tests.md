@@ -797,8 +797,10 @@ The review did not read the deleted tests of the Go client's former cart API, th
 
 ## Scenarios that raced the mend
 
-`recover-sells-once`, `recover-mends-after-a-recount` and `recover-completes-a-sale` sent a command within 20 ms of the mend's start, and what the mend reported flipped with any change of the random draws.
+`recover-sells-once` and `recover-mends-after-a-recount` sent a command within 20 ms of the mend's start, and what the mend reported flipped with any change of the random draws.
 They now use `delay-mend`, so the command comes first, as their comments say. The first therefore reports a line of 0 where it had 3, and the second shows its stock-take's `TRYAGAIN`. All counts are as before.
+
+In one story of `recover-completes-a-sale`, the mend raced a record's own check. It now waits 5 s for that. An independent review calls this slightly weaker, since the other order is no longer run, and found that it ends with the same counts.
 
 ## With shortcuts
 
@@ -814,3 +816,7 @@ They now use `delay-mend`, so the command comes first, as their comments say. Th
 | `TestOnlyAMajorityThatIsShortOfMemoryCutsTheHistory`, now `TestOnlyAShortDiskCutsTheHistory` | Two rows expect the whole history where they expected none. | [Stalled compactions no longer cut it](bugs/history-gives-way.md). |
 | `TestACartWaitsToExpireWhileItsLeaderHasNoMemoryForWrites`, which was expected to fail | `TestExpiriesWaitWhileTheirLeaderHasNoMemoryForThem` replaces it. That bounds the journal under real expiries, where the old one asked for a refusal. | Expiries wait a little later than other writes do, and the old test stopped filling before that. |
 | `TestTheSmallestNodeHasRoomForItsCollectorsOvershoot`, which was expected to fail | It counts the pool that a full heap leaves, and not the pool's whole share. | The pool now gives way. |
+
+## The simulator's last look at the feed
+
+It compared the feed's sum with the counts while requests that had been held up could still arrive. In one seed of 600 a stock-take came between the two. It now waits for the last such request first, and then checks as before.
