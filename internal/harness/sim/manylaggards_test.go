@@ -117,6 +117,20 @@ func TestANodeThatIsALittleBehindInManyRangesTakesShortcuts(t *testing.T) {
 	w.requireCaughtUp()
 }
 
+// Each range misses two writes, which are less work than a shortcut.
+func TestATinyBacklogTakesNoShortcutHoweverLongItWaits(t *testing.T) {
+	t.Parallel()
+	w := newManyLaggards(t, 48, 1<<20, 750*time.Millisecond)
+	w.writeBytes, w.applyTime = w.writeBytes/2, 2*time.Second
+	w.slow.Kill()
+	w.writeFor(2 * time.Duration(len(w.keys)) * w.period)
+	w.slow.Start()
+	w.Require("its readiness", 10*time.Minute, w.slow.Ready)
+	if taken := w.slow.Events[observe.SnapshotInstalled]; taken > 0 {
+		t.Errorf("it took %d snapshots", taken)
+	}
+}
+
 // newPutOff returns a node that has just come back, and leaves most of its ranges alone while it awaits shortcuts.
 func newPutOff(t *testing.T) *manyLaggards {
 	w := newManyLaggards(t, 12, 32<<10, 200*time.Millisecond)

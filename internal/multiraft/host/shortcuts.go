@@ -22,8 +22,8 @@ import (
 // stop and its log does not change, so it votes and acknowledges throughout, and its leader's raft knows nothing of it.
 //
 // What a range replays before its shortcut arrives is wasted, and its saves and compactions take the disk from the
-// copy. So a node's ranges stand in one line. Shortcuts begin at the front, the replay begins at the back, and the ranges
-// between them wait. See journal/shortcuts.md.
+// copy. So a node's ranges stand in one line. Shortcuts begin at the front, the replay begins at the back, and the
+// ranges between them wait. See journal/shortcuts.md.
 
 const (
 	// copyCheapness is about how many bytes of files are copied in the processor time that replays one byte of the log.
@@ -66,9 +66,11 @@ type laggard struct {
 	unappliedBytes, diskBytes int64
 }
 
-// benefit is the processor time of the replay over that of a shortcut.
+// benefit is the processor time of the replay over that of a shortcut. However small the state, a shortcut's capture,
+// installation and flush are counted as the replay of a quarter of an apply queue.
 func (l laggard) benefit() float64 {
-	return float64(l.unappliedBytes) * copyCheapness / float64(max(l.diskBytes, 1))
+	costBytes := l.diskBytes/copyCheapness + l.group.host.cfg.ApplyBytes/4
+	return float64(l.unappliedBytes) / float64(max(costBytes, 1))
 }
 
 // placeBytes is what its shortcut counts as, of largeShortcutsAtOnce.
