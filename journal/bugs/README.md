@@ -39,6 +39,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](fork-at-own-address.md)
 - [The history is cut under a reader that keeps up](history-gives-way.md)
 - [An import refused a description of several lines that had decimal commas](import-refuses-prices-in-multiline-cell.md)
+- [A small node whose indexes do not fit can go far beyond `--memory`](indexes-that-do-not-fit-overrun-memory.md)
 - [A planned reboot counts as a crash if its keepers restart](keeper-restart-makes-a-crash.md)
 - [A killed import cannot finish once its ids may be forgotten](late-import-cannot-finish.md)
 - [The answers to `status`, `ranges` and `verify` lay outside `--memory`](lists-outgrow-memory.md)
@@ -696,6 +697,10 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [A node that was late with its probes campaigned thousands of times a second](late-node-campaigns-without-end.md)
+- [A hold's expiry reached the feed up to 50 s late, behind a longer hold on its key](short-hold-expiry-waits-for-longer-hold.md)
+- [`verify` left most cores idle, and an export at the peak outlasted the history](verify-leaves-cores-idle.md)
+- [A node that replayed the endings of long carts took twice its memory](replayed-endings-overrun-memory.md)
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
 - [Long carts that expired together took a small node beyond `--memory`](expiring-long-carts-overruns-memory.md)
 - [Survivors of two releases could store a lost cart differently](lost-cart-differs-between-releases.md)
