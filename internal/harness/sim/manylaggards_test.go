@@ -117,6 +117,19 @@ func TestANodeThatIsALittleBehindInManyRangesTakesShortcuts(t *testing.T) {
 	w.requireCaughtUp()
 }
 
+// The node applies a tenth of the writes that come, and every majority needs it.
+func TestAStarvedFollowerOfManyRangesHoldsNoWriteBack(t *testing.T) {
+	t.Parallel()
+	w := newManyLaggards(t, 24, 1<<20, 100*time.Millisecond)
+	w.applyTime = 10 * w.period
+	w.Machines[w.slow.ID%3].Kill()
+	w.Run(5 * time.Second)
+	w.writeFor(time.Minute)
+	if taken := w.slow.Events[observe.ShortcutTaken]; taken == 0 || w.slowestWrite > 100*time.Millisecond {
+		t.Errorf("it took %d shortcuts, and a write took %v", taken, w.slowestWrite)
+	}
+}
+
 // Each range misses two writes, which are less work than a shortcut.
 func TestATinyBacklogTakesNoShortcutHoweverLongItWaits(t *testing.T) {
 	t.Parallel()
