@@ -79,7 +79,7 @@ In the last run all three nodes waited for the disk for a third of the time, and
 Three four-core nodes had 18,000 carts a second on a quiet 32-core EPYC VM. They shared one disk, which synced 303 MB a second. The commands are [those of the earlier trials](faults-at-full-size.md#method), and each figure is one run.
 
 **The sitting was spoiled.** We gave the load too little time, and it was cancelled before its end. A first trial was then killed. The ledger counted 2 to 3% of the later answers as wrong, as it must if rows are missing.
-We did not confirm that this explains them all, so the sitting says nothing of correctness. It also has no trial of the earlier build, whose figures are from other sittings.
+[A cancelled load alone does that](bugs/cancelled-load-looks-like-wrong-answers.md), but the sitting says nothing of correctness. It also has no trial of the earlier build, whose figures are from other sittings.
 
 | Event | Before, s | Now, s | The usual second's p99 while the node was away, and afterwards, ms |
 |---|--:|--:|--:|
@@ -88,11 +88,52 @@ We did not confirm that this explains them all, so the sitting says nothing of c
 | 180 s away | 79 | **Over 65** | 13.4; 18.0, where the earlier sitting had 12 |
 
 Nothing was given up. The first row is at the disk's limit. **We did not trace the last.** Our guess is that the race is no race on one slow disk: the replay's saves and compactions take turns from the copy that will replace them.
-The next thing to try is to stop replaying a range while its shortcut gains on it.
+That led to the next section, whose rules have not been run at full size.
+
+## The replay begins at the other end
+
+We crowded the disk of the quarter-size cluster with `dd bs=8M oflag=direct`, in a loop from the node's return. It wrote 1.6 to 2 GB a second. The returning node then wrote only 20 to 120 MB a second, and used 60% of its core.
+That fits its [disk turns](stalls.md): slow syncs shrink a piece to 256 KiB, and the copy and the replay's compactions share those pieces.
+All 24 ranges replayed at once, and 22 then took a shortcut, which threw that work away.
+
+| Option | Verdict |
+|---|---|
+| Do not replay a range while its shortcut is on its way | Not built. That is four ranges of 24. The others would take over the processors, and write as much. |
+| Replay nothing while the copy is the quicker | Not built. It needs the speed of each without the other, and a wrong guess costs much on a narrow link. |
+| **Shortcuts take from the front of the line, and the replay from the back** | **Chosen.** Both go at full speed, little is done twice, and nothing is measured. |
+
+The replay has one range more than the node has cores, and at least 8 MiB for each core. The rest wait only while a snapshot is arriving, and not if a backlog pins the log.
+
+| Build | Away, s | State, GB | Ready after, s | Shortcuts | Written by then, GB | Given up afterwards |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 180 | 2.3 | 49 | 22 | 4.4 | 16,494 |
+| After | 180 | 2.8 | **75.5** | 12 | 3.3 | **42,446** |
+| After | 130 | 2.6 | 39 | 11 | 3.2 | 3,096 |
+| Before | 130 | 2.7 | Over 65 | 8 so far | Over 3.5 | 0 |
+
+**These four runs do not show that it is quicker.** Other work crowded the disk too, and unevenly: the node wrote 88, 45, 83 and 54 MB a second on average, which orders the times by itself.
+They suggest that it writes less: 1.2 times the state, where it wrote 1.9 times. The last two are one run with `--fill none`, in which only the returning node changed its build. No answer was wrong.
+The first run gave its commands up 4 to 9 s after the return. The new build gave most of them up just after the node was ready, when it is handed leaderships on the crowded disk. We did not trace either.
+
+## Many small ranges
+
+On twelve VMs with 1,000 replicas each, a node that had lost over half of its processors stayed 270 MB behind for minutes, and took no shortcut. That is half of the apply queues' memory, from which a busy follower drops entries.
+No range had filled its own queue of 1 MiB, so none counted as having a backlog, and the rest waited at the leaders. By arithmetic, one round of those queues took over a minute, and a range that needed the node waited as long.
+
+Now the followers of a node that is far behind share an eighth of that memory. In the simulator, the slowest write beside such a follower fell from 52 s to under 0.1 s.
+The cost is that the node holds nothing back until a backlog pins its log, as with few ranges, and reports `apply-behind` only then.
+
+We then had three one-core nodes serve 1,500 carts a second from 600 ranges (`--keys 5000000 --ranges 600 --fill none`), and one was away for 60 s. Each figure is one run, and the second was on a larger state.
+
+| Build | Ready after, s | Snapshots |
+|---|--:|--:|
+| Before | 11.5 | 6 |
+| With shared queues | 17.2 | 282, and more whenever the node was overloaded |
+| And a shortcut counts as at least 256 KiB of replay | 9.2 | 22 |
+
+So we were wrong to price a small shortcut by its bytes alone. The 256 KiB are an estimate, and we tried no other size. A long absence and a starved follower with many ranges were run only in the simulator.
 
 ## What stands in the way
 
 With snapshots alone, the time is now the state's size over the speed of the link and the disk, whatever the absence. These trials kept five minutes of history, and under an hour's names.
 By arithmetic, a node at this rate with an hour's history and a day's names has about 60 GB, and needs 1 GB a second for a minute. A link of 1 Gbit/s carries 7 GB in that time, so there a long absence still breaks the promise.
-
-With thousands of busy ranges, the apply queues fill before any range has a backlog of 1 MiB. The rest then waits at the leaders, and no shortcut is asked for. We did not run that case.
