@@ -88,7 +88,7 @@ Three four-core nodes had 18,000 carts a second on a quiet 32-core EPYC VM. They
 | 180 s away | 79 | **Over 65** | 13.4; 18.0, where the earlier sitting had 12 |
 
 Nothing was given up. The first row is at the disk's limit. **We did not trace the last.** Our guess is that the race is no race on one slow disk: the replay's saves and compactions take turns from the copy that will replace them.
-That led to the next section, whose rules have not been run at full size.
+That led to the next section.
 
 ## The replay begins at the other end
 
@@ -100,9 +100,9 @@ All 24 ranges replayed at once, and 22 then took a shortcut, which threw that wo
 |---|---|
 | Do not replay a range while its shortcut is on its way | Not built. That is four ranges of 24. The others would take over the processors, and write as much. |
 | Replay nothing while the copy is the quicker | Not built. It needs the speed of each without the other, and a wrong guess costs much on a narrow link. |
-| **Shortcuts take from the front of the line, and the replay from the back** | **Chosen.** Both go at full speed, little is done twice, and nothing is measured. |
+| Shortcuts take from the front of the line, and the replay from the back | Built, and [left out](patches/replay-from-the-back.patch): it showed no gain below. It deserves a trial at full size on a quiet disk. |
 
-The replay has one range more than the node has cores, and at least 8 MiB for each core. The rest wait only while a snapshot is arriving, and not if a backlog pins the log.
+In that patch, the replay has one range more than the node has cores, and at least 8 MiB for each core. The rest wait only while a snapshot is arriving, and not if a backlog pins the log.
 
 | Build | Away, s | State, GB | Ready after, s | Shortcuts | Written by then, GB | Given up afterwards |
 |---|--:|--:|--:|--:|--:|--:|

@@ -12,9 +12,8 @@ With `--tune follower-patience=10s`, a node that had been away for 45 s was sent
 **Fix.** From format 12, a follower with a long backlog [asks for snapshots in its place](../shortcuts.md), and replays meanwhile. Snapshots wait less, in any format. That page has the measurements.
 
 **What remains.** At full size, with three nodes on one disk of 303 MB a second, a node that had been away for 180 s was still not ready after 65 s. By snapshots alone it took 37.5 s.
-The replay has since been [kept away from the ranges that are next for a shortcut](../shortcuts.md#the-replay-begins-at-the-other-end), which has not been run at full size. On a crowded disk, a quarter-size node still took 75 s once.
+We tried to [keep the replay away from the ranges that are next for a shortcut](../shortcuts.md#the-replay-begins-at-the-other-end), and could show no gain.
 And a node whose state takes over a minute to copy, and whose absence takes over a minute to replay, must need longer. `TestANodeWhoseSnapshotsAreSlowCatchesUpWithinAMinute` is expected to fail.
 
 **Tests.** `TestANodeThatWasAwayForMinutesAtThePeakCatchesUpWithinOne`, `TestANodeThatRestartsWithItsBacklogInItsLogTakesShortcuts`, `TestATurnCarriesManyChunks`,
-`TestTheReplayReachesEveryRangeWhoseShortcutNeverArrives`, `TestNoRangeIsPutOffWhileNoShortcutIsOnItsWay`,
 `TestAVoterIsSentFewLargeSnapshotsAtOnceAndNoSmallOneWaitsForThem` and `TestANodeIsGivenNothingToLeadWhileItCatchesUpBySnapshot`. Half of the simulator's seeds ask for a shortcut at any backlog.

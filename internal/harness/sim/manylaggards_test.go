@@ -7,11 +7,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
-	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -87,24 +85,6 @@ func (w *manyLaggards) requireReadyWithin(d time.Duration) {
 	w.Require("its readiness", time.Millisecond, w.slow.Ready)
 }
 
-// stallSnapshots lets snapshots begin and go on, but never get further.
-func (w *manyLaggards) stallSnapshots() {
-	const chunkKind = 3
-	w.Net.Lose = func(topic peer.Topic, message []byte) bool { return topic == peer.Snapshot && message[0] == chunkKind }
-}
-
-// standingStill writes for some seconds, and returns the ranges in which the slow node applies nothing meanwhile.
-func (w *manyLaggards) standingStill() (ids []keyspace.RangeID) {
-	before := w.slow.Member().Host.Replicas()
-	w.writeFor(10 * time.Second)
-	for _, s := range before {
-		if now, _ := w.slow.Member().Host.Replica(s.Range.ID); now.Applied == s.Applied && s.Applied < s.Committed {
-			ids = append(ids, s.Range.ID)
-		}
-	}
-	return ids
-}
-
 // No range misses as much as ApplyBytes, but together they miss more than the apply queues can hold.
 func TestANodeThatIsALittleBehindInManyRangesTakesShortcuts(t *testing.T) {
 	t.Parallel()
@@ -142,35 +122,4 @@ func TestATinyBacklogTakesNoShortcutHoweverLongItWaits(t *testing.T) {
 	if taken := w.slow.Events[observe.SnapshotInstalled]; taken > 0 {
 		t.Errorf("it took %d snapshots", taken)
 	}
-}
-
-// newPutOff returns a node that has just come back, and leaves most of its ranges alone while it awaits shortcuts.
-func newPutOff(t *testing.T) *manyLaggards {
-	w := newManyLaggards(t, 12, 32<<10, 200*time.Millisecond)
-	w.stallSnapshots()
-	w.miss()
-	w.writeFor(10 * time.Second)
-	waiting := w.standingStill()
-	if len(waiting) < len(w.keys)/2 || len(waiting) == len(w.keys) {
-		t.Fatalf("%d ranges of %d are not being replayed", len(waiting), len(w.keys))
-	}
-	return w
-}
-
-func TestTheReplayReachesEveryRangeWhoseShortcutNeverArrives(t *testing.T) {
-	t.Parallel()
-	w := newPutOff(t)
-	w.requireReadyWithin(3 * time.Minute)
-	w.requireCaughtUp()
-}
-
-func TestNoRangeIsPutOffWhileNoShortcutIsOnItsWay(t *testing.T) {
-	t.Parallel()
-	w := newPutOff(t)
-	w.loseSnapshots()
-	w.writeFor(10 * time.Second)
-	if waiting := w.standingStill(); len(waiting) > 0 {
-		t.Errorf("the ranges %v still wait", waiting)
-	}
-	w.requireCaughtUp()
 }

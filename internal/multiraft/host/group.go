@@ -50,7 +50,6 @@ type group struct {
 	wasDismissed   atomic.Bool // it has been in that phase
 	abstains       atomic.Bool // it confirms no leader's reads; see makeRoomFor
 	hasBacklog     atomic.Bool // see Replica.HasBacklog; as of the last step
-	isPutOff       atomic.Bool // its backlog waits: see shortcuts.putOff
 	wantsRespite   atomic.Bool // see maySitOut
 	preparingSplit atomic.Bool // see prepareSplit
 	share          admission.Share

@@ -60,14 +60,11 @@ func (h *Host) backlogLimitBytes() int64 {
 // backlogs wait in the log, where a shortcut can skip them, and the node goes on taking entries. A follower that holds
 // entries for its leader's save is exempt, since it needs all that the save covers.
 func (g *group) FollowerApplyBytes() int64 {
-	switch h := g.host; {
-	case g.isPutOff.Load():
-		return 0
-	case h.isFarBehind() && g.takesShortcuts() && g.applier.awaitingSave.Load() == 0:
+	h := g.host
+	if h.isFarBehind() && g.takesShortcuts() && g.applier.awaitingSave.Load() == 0 {
 		return min(max(h.memory.applyShareBytes.Load(), leastApplyShareBytes), h.cfg.ApplyBytes)
-	default:
-		return h.cfg.ApplyBytes
 	}
+	return h.cfg.ApplyBytes
 }
 
 // unsavedBytes is about how much has been logged, and has yet to reach the store. It visits every range.

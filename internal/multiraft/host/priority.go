@@ -43,9 +43,7 @@ func (b *behindPool) get(h *Host) sched.Pool {
 	return b.pool
 }
 
-func (h *Host) isFarBehind() bool {
-	return h.memory.applyBacklog.Load() > farBehindBytes || h.janitor.shortcuts.hasPutOff.Load()
-}
+func (h *Host) isFarBehind() bool { return h.memory.applyBacklog.Load() > farBehindBytes }
 
 func (h *Host) followersLag() float64 { return float64(h.memory.applyBacklog.Load()) / farBehindBytes }
 

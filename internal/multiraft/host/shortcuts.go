@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/formats"
@@ -20,10 +19,7 @@ import (
 // quicker, so the two race: the follower asks for a shortcut, and goes on replaying. A shortcut that is overtaken is
 // given up. One that arrives takes the place of the entries that it covers, in the apply queue. The replica does not
 // stop and its log does not change, so it votes and acknowledges throughout, and its leader's raft knows nothing of it.
-//
-// What a range replays before its shortcut arrives is wasted, and its saves and compactions take the disk from the
-// copy. So a node's ranges stand in one line. Shortcuts begin at the front, the replay begins at the back, and the
-// ranges between them wait. See journal/shortcuts.md.
+// See journal/shortcuts.md.
 
 const (
 	// copyCheapness is about how many bytes of files are copied in the processor time that replays one byte of the log.
@@ -31,17 +27,12 @@ const (
 	// largeShortcutsAtOnce keep a link and a disk busy. More would only arrive later, with more to replay after them.
 	// A snapshot that is not large counts as a part of one, and at least as leastShortcutBytes.
 	largeShortcutsAtOnce, leastShortcutBytes = 4, snapshot.LargeBytes / 8
-	// queuesPerPass is more full apply queues than a processor replays between two of the janitor's passes.
-	queuesPerPass = 8
 )
 
 // shortcuts chooses the followers that ask for one. It belongs to the janitor's pass.
 type shortcuts struct {
 	host    *Host
 	replays map[*group]replayStart // of the followers that had a backlog at the last pass, and no snapshot on its way
-	waiting []*group               // those that are put off
-
-	hasPutOff atomic.Bool // any goroutine may read this
 }
 
 // replayStart is when a follower was first seen to have its present backlog, and what it had applied by then.
@@ -81,11 +72,11 @@ func (l laggard) placeBytes() int64 {
 // review asks for the shortcuts that skip the most entries for their size, as far as there are places for them.
 func (c *shortcuts) review() {
 	h := c.host
-	if h.memory.applyBacklog.Load() == 0 && !c.hasPutOff.Load() {
+	if h.memory.applyBacklog.Load() == 0 {
 		c.replays = nil
 		return
 	}
-	receiving, wanting, replaying := c.sortLaggards()
+	receiving, wanting := c.sortLaggards()
 	placesBytes := int64(largeShortcutsAtOnce * snapshot.LargeBytes)
 	for _, l := range receiving {
 		placesBytes -= l.placeBytes()
@@ -96,17 +87,11 @@ func (c *shortcuts) review() {
 			l.group.do((*replica.Replica).AskForShortcut)
 		}
 	}
-	// Only shortcuts that do come are waited for. A backlog that pins the log cannot wait at all.
-	var line []laggard
-	if len(receiving) > 0 && !h.janitor.backlogPinsLog.Load() {
-		line = slices.Concat(receiving, wanting)
-	}
-	c.putOff(c.beyondReplay(line, replaying))
 }
 
-// sortLaggards returns the followers whose snapshots are on their way, those that want a shortcut in the order of their
-// benefit, and those that have a backlog only to replay.
-func (c *shortcuts) sortLaggards() (receiving, wanting, replaying []laggard) {
+// sortLaggards returns the followers whose snapshots are on their way, and those that want a shortcut, in the order of
+// their benefit.
+func (c *shortcuts) sortLaggards() (receiving, wanting []laggard) {
 	h, before, now := c.host, c.replays, c.host.cfg.Runtime.Now()
 	c.replays = map[*group]replayStart{}
 	for _, g := range h.ranges.all() {
@@ -131,45 +116,10 @@ func (c *shortcuts) sortLaggards() (receiving, wanting, replaying []laggard) {
 		isWorthwhile := start.outlasts(h.cfg.LongReplay, &s, now) && l.benefit() > 1
 		if !changesAhead && fits && isWorthwhile {
 			wanting = append(wanting, l)
-		} else {
-			replaying = append(replaying, l)
 		}
 	}
 	slices.SortStableFunc(wanting, func(a, b laggard) int { return cmp.Compare(b.benefit(), a.benefit()) })
-	return receiving, wanting, replaying
-}
-
-// beyondReplay returns the front of the line for shortcuts. The replay takes from the back as many as keep the
-// processors busy until the next pass, together with those that are replaying in any case.
-func (c *shortcuts) beyondReplay(line, replaying []laggard) []laggard {
-	cores := max(c.host.cfg.Cores, 1)
-	ranges, bytes := len(replaying), int64(0)
-	for _, l := range replaying {
-		bytes += l.unappliedBytes
-	}
-	enoughBytes := int64(cores) * queuesPerPass * c.host.cfg.ApplyBytes
-	for len(line) > 0 && (ranges <= cores || bytes < enoughBytes) {
-		ranges, bytes, line = ranges+1, bytes+line[len(line)-1].unappliedBytes, line[:len(line)-1]
-	}
-	return line
-}
-
-// putOff has these followers leave their backlogs in the log, and all others apply theirs.
-func (c *shortcuts) putOff(laggards []laggard) {
-	before := c.waiting
-	c.waiting = nil
-	isNamed := make(map[*group]bool, len(laggards))
-	for _, l := range laggards {
-		l.group.isPutOff.Store(true)
-		c.waiting, isNamed[l.group] = append(c.waiting, l.group), true
-	}
-	for _, g := range before {
-		if !isNamed[g] {
-			g.isPutOff.Store(false)
-			g.stepper.Wake()
-		}
-	}
-	c.hasPutOff.Store(len(laggards) > 0)
+	return receiving, wanting
 }
 
 // sendShortcut answers ShortcutWanted, unless that member is being sent one. It runs in a step.
