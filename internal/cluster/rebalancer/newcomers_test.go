@@ -70,6 +70,19 @@ func TestABusyRangeMovesWithoutWaitingForItsNewcomer(t *testing.T) {
 }
 
 func TestARangeIsNotLeftWithAReplicaThatIsFarBehindWithApplying(t *testing.T) {
+	requireBacklogsPassedOn(t, time.Second, (*shop).writeLargeValues)
+}
+
+func TestARangeIsNotLeftWithAReplicaWhoseSmallBacklogTakesLong(t *testing.T) {
+	requireBacklogsPassedOn(t, 3*time.Second, func(s *shop) {
+		for i := range s.ranges {
+			s.do(key(i), command.Command{Op: command.Set, Value: strings.Repeat("x", 4<<10)})
+		}
+	})
+}
+
+// requireBacklogsPassedOn kills the leader of all ranges, after writes that one follower has not applied.
+func requireBacklogsPassedOn(t *testing.T, limit time.Duration, write func(*shop)) {
 	s := &shop{ranges: 6, fleet: newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.SplitRate = 0 })}
 	s.split(s.ranges)
 	s.within(time.Minute, s.even())
@@ -85,14 +98,14 @@ func TestARangeIsNotLeftWithAReplicaThatIsFarBehindWithApplying(t *testing.T) {
 		})
 	}
 	defer stallPools(behind, "apply")()
-	s.writeLargeValues()
+	write(s)
 	s.Run(1500 * time.Millisecond)
 	dying.Kill()
 	began := s.Now()
 	for i := range s.ranges {
 		s.do(key(i), command.Command{Op: command.Get})
 	}
-	if took := s.Now() - began; took > time.Second || behind.Events[observe.TransferForBacklog] == 0 {
+	if took := s.Now() - began; took > limit || behind.Events[observe.TransferForBacklog] == 0 {
 		t.Errorf("the ranges answered after %v, and %d were passed on", took, behind.Events[observe.TransferForBacklog])
 	}
 }
