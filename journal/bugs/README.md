@@ -700,7 +700,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 - [A client whose deadlines passed on the way made idle nodes count as overloaded](hasty-client-overloads-idle-nodes.md)
 - [A node that was late with its probes campaigned thousands of times a second](late-node-campaigns-without-end.md)
-- [A node that was elected while it replayed the endings of carts kept those ranges](replaying-leader-keeps-its-ranges.md)
+- [A node that was elected while it replayed the endings of carts kept those ranges (open)](replaying-leader-keeps-its-ranges.md)
 - [A restore straight after `larch init` is sometimes refused (open)](restore-after-init-is-refused.md)
 - [A hold's expiry reached the feed up to 50 s late, behind a longer hold on its key](short-hold-expiry-waits-for-longer-hold.md)
 - [`verify` left most cores idle, and an export at the peak outlasted the history](verify-leaves-cores-idle.md)

@@ -12,4 +12,7 @@ We did not simply leave other transfers alone: a dead sender could then hold all
 
 **Cost.** The places and the room of a dead sender's long transfers are freed up to 4 s later.
 
+**What remains.** Six later runs were sent 264, 264, 283, 291, 297 and 327 MiB. In the last, the node discarded 50 MiB within a second of one healing. That was not traced.
+By reading, a transfer that had lasted less than the cut is given up, and so is one whose range has a new leader.
+
 **Test.** `TestASilentTransferOutlastsOffersForOtherKeysOnlyForAWhile`.

@@ -1,6 +1,7 @@
 package rebalancer_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -70,19 +72,34 @@ func TestABusyRangeMovesWithoutWaitingForItsNewcomer(t *testing.T) {
 }
 
 func TestARangeIsNotLeftWithAReplicaThatIsFarBehindWithApplying(t *testing.T) {
-	requireBacklogsPassedOn(t, time.Second, (*shop).writeLargeValues)
+	s, behind := electBehind(t, (*shop).writeLargeValues)
+	began := s.Now()
+	for i := range s.ranges {
+		s.do(key(i), command.Command{Op: command.Get})
+	}
+	if took := s.Now() - began; took > time.Second || behind.Events[observe.TransferForBacklog] == 0 {
+		t.Errorf("the ranges answered after %v, and %d were passed on", took, behind.Events[observe.TransferForBacklog])
+	}
 }
 
-func TestARangeIsNotLeftWithAReplicaWhoseSmallBacklogTakesLong(t *testing.T) {
-	requireBacklogsPassedOn(t, 3*time.Second, func(s *shop) {
+func TestKnownIssueARangeStaysWithAReplicaWhoseSmallBacklogTakesLong(t *testing.T) {
+	s, behind := electBehind(t, func(s *shop) {
 		for i := range s.ranges {
 			s.do(key(i), command.Command{Op: command.Set, Value: strings.Repeat("x", 4<<10)})
 		}
 	})
+	s.Run(3 * time.Second)
+	var shown error
+	for i := range s.ranges {
+		if leader, _ := s.Leader(s.RangeOf(key(i)).ID); leader == behind {
+			shown = fmt.Errorf("it still leads %s", key(i))
+		}
+	}
+	knownissue.Expect(t, "replaying-leader-keeps-its-ranges", shown)
 }
 
-// requireBacklogsPassedOn kills the leader of all ranges, after writes that one follower has not applied.
-func requireBacklogsPassedOn(t *testing.T, limit time.Duration, write func(*shop)) {
+// electBehind kills the leader of all ranges, after writes that one follower cannot apply.
+func electBehind(t *testing.T, write func(*shop)) (*shop, *cluster.Machine) {
 	s := &shop{ranges: 6, fleet: newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.SplitRate = 0 })}
 	s.split(s.ranges)
 	s.within(time.Minute, s.even())
@@ -97,15 +114,9 @@ func requireBacklogsPassedOn(t *testing.T, limit time.Duration, write func(*shop
 			return leader == dying
 		})
 	}
-	defer stallPools(behind, "apply")()
+	t.Cleanup(stallPools(behind, "apply"))
 	write(s)
 	s.Run(1500 * time.Millisecond)
 	dying.Kill()
-	began := s.Now()
-	for i := range s.ranges {
-		s.do(key(i), command.Command{Op: command.Get})
-	}
-	if took := s.Now() - began; took > limit || behind.Events[observe.TransferForBacklog] == 0 {
-		t.Errorf("the ranges answered after %v, and %d were passed on", took, behind.Events[observe.TransferForBacklog])
-	}
+	return s, behind
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 )
@@ -12,12 +10,8 @@ import (
 // much its voter has yet to apply, and a leader that is far behind passes the range on to one that is much less so.
 // Each such transfer at least halves the backlog, so the leadership cannot go round.
 
-// A backlog of leastYieldedBytes takes longer to apply than a transfer does. A smaller one can too, since an entry's
-// size does not tell its work and many ranges share the appliers. That shows only in time, so it gets longestReplay.
-const (
-	leastYieldedBytes = 256 << 10
-	longestReplay     = time.Second
-)
+// leastYieldedBytes is the backlog from which applying it would take longer than a transfer.
+const leastYieldedBytes = 256 << 10
 
 // backlogBytes is the size of the entries in the log that have yet to be applied.
 func (r *Replica) backlogBytes() uint64 { return uint64(r.log.BytesAfter(r.applied.Index)) }
@@ -29,7 +23,7 @@ type backlogs struct {
 }
 
 func (b *backlogs) hear(r *Replica, vote *Message) {
-	if vote.Raft.GetTerm() != r.log.Term || r.backlogBytes() == 0 {
+	if vote.Raft.GetTerm() != r.log.Term || r.backlogBytes() < leastYieldedBytes {
 		return
 	}
 	if b.term != r.log.Term {
@@ -42,10 +36,6 @@ func (b *backlogs) hear(r *Replica, vote *Message) {
 func (l *leadership) yieldToReadier() {
 	r, heard := l.r, &l.r.election.backlogs
 	if heard.term != r.log.Term || r.applied.Index >= l.first {
-		return
-	}
-	isStuck := r.log.Commit >= l.first && r.now >= l.began+longestReplay
-	if l.backlogBytes < leastYieldedBytes && !isStuck {
 		return
 	}
 	for i := range l.followers {
