@@ -102,7 +102,7 @@ All 24 ranges replayed at once, and 22 then took a shortcut, which threw that wo
 | Replay nothing while the copy is the quicker | Not built. It needs the speed of each without the other, and a wrong guess costs much on a narrow link. |
 | Shortcuts take from the front of the line, and the replay from the back | Built, and [left out](patches/replay-from-the-back.patch): it showed no gain below. It deserves a trial at full size on a quiet disk. |
 
-In that patch, the replay has one range more than the node has cores, and at least 8 MiB for each core. The rest wait only while a snapshot is arriving, and not if a backlog pins the log.
+That patch goes on top of [the next section's](patches/shared-apply-queues.patch). Its replay has one range more than the node has cores, and at least 8 MiB for each core. The rest wait only while a snapshot is arriving, and not if a backlog pins the log.
 
 | Build | Away, s | State, GB | Ready after, s | Shortcuts | Written by then, GB | Given up afterwards |
 |---|--:|--:|--:|--:|--:|--:|
@@ -120,7 +120,7 @@ The first run gave its commands up 4 to 9 s after the return. The new build gave
 On twelve VMs with 1,000 replicas each, a node that had lost over half of its processors stayed 270 MB behind for minutes, and took no shortcut. That is half of the apply queues' memory, from which a busy follower drops entries.
 No range had filled its own queue of 1 MiB, so none counted as having a backlog, and the rest waited at the leaders. By arithmetic, one round of those queues took over a minute, and a range that needed the node waited as long.
 
-Now the followers of a node that is far behind share an eighth of that memory. In the simulator, the slowest write beside such a follower fell from 52 s to under 0.1 s.
+In a design that [we undid](bugs/many-small-backlogs-take-no-shortcut.md), the followers of a node that is far behind share an eighth of that memory. In the simulator, the slowest write beside such a follower fell from 52 s to under 0.1 s.
 The cost is that the node holds nothing back until a backlog pins its log, as with few ranges, and reports `apply-behind` only then.
 
 We then had three one-core nodes serve 1,500 carts a second from 600 ranges (`--keys 5000000 --ranges 600 --fill none`), and one was away for 60 s. Each figure is one run, and the second was on a larger state.

@@ -710,7 +710,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [Survivors of two releases could store a lost cart differently](lost-cart-differs-between-releases.md)
 - [The mend of long orders took five times `--memory`, and killed one leader after another](mend-of-long-order-overruns-memory.md)
 - [Two slow followers stalled their range, and one slow range swelled the log](slow-followers-stall-or-swell.md)
-- [A slow follower of many ranges took no shortcut, and held their writes back](many-small-backlogs-take-no-shortcut.md)
+- [A slow follower of many ranges took no shortcut, and held their writes back (open)](many-small-backlogs-take-no-shortcut.md)
 - [After a cancelled load, `larch bench --reuse` counted missing rows as wrong answers](cancelled-load-looks-like-wrong-answers.md)
 - [A node that left just after a burst of writes needed snapshots](short-absence-takes-snapshots.md)
 - [A learner that has crashed waited for the dead node that it was to replace](crashed-learner-delays-repair.md)

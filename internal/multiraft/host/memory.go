@@ -18,8 +18,6 @@ const (
 	maxLogBacklogBytes = 32 << 20
 	// leastSaveBytes is the size below which saving costs more than the memory is worth.
 	leastSaveBytes = 4 << 10
-	// leastApplyShareBytes is the size below which a turn of a follower's applier is mostly overhead.
-	leastApplyShareBytes = 4 << 10
 	// overfullSaves is how many saves' worth a range may gather while it cannot conveniently be saved.
 	overfullSaves = 4
 )
@@ -30,7 +28,6 @@ type memory struct {
 	applyBacklog atomic.Int64 // bytes of entries in the apply queues
 
 	saveBytes       atomic.Int64 // SaveBytes, or less if all the ranges together could not have that much
-	applyShareBytes atomic.Int64 // each range's part of the apply queues: see FollowerApplyBytes
 	backgroundSaves atomic.Int64 // that have yet to be written
 }
 
@@ -42,29 +39,11 @@ func (m *memory) noteUnstepped(bytes int64) {
 	}
 }
 
-// shareMemory works out the limits that depend on the number of ranges.
+// shareMemory works out the limit that depends on the number of ranges.
 func (h *Host) shareMemory() {
 	unsaved := h.cfg.MemoryBytes / unsavedShare / int64(h.ranges.size()+1)
 	h.memory.saveBytes.Store(min(int64(h.cfg.SaveBytes), max(unsaved, leastSaveBytes)))
 	h.cfg.Store.State.SetKeptMemtableBytes(3 * unsaved) // a buffer that grows by appending has room to spare
-	h.memory.applyShareBytes.Store(h.backlogLimitBytes() / 8 / int64(h.ranges.size()+1))
-}
-
-func (h *Host) backlogLimitBytes() int64 {
-	return max(h.cfg.MemoryBytes/backlogShare, 2*leastShareBytes)
-}
-
-// FollowerApplyBytes implements replica.Host.
-//
-// The followers of a node that is far behind share a small part of the apply queues, however many they are. So their
-// backlogs wait in the log, where a shortcut can skip them, and the node goes on taking entries. A follower that holds
-// entries for its leader's save is exempt, since it needs all that the save covers.
-func (g *group) FollowerApplyBytes() int64 {
-	h := g.host
-	if h.isFarBehind() && g.takesShortcuts() && g.applier.awaitingSave.Load() == 0 {
-		return min(max(h.memory.applyShareBytes.Load(), leastApplyShareBytes), h.cfg.ApplyBytes)
-	}
-	return h.cfg.ApplyBytes
 }
 
 // unsavedBytes is about how much has been logged, and has yet to reach the store. It visits every range.
@@ -79,7 +58,7 @@ func (h *Host) unsavedBytes() int64 {
 // backlogged reports whether the apply queues have used half their share of memory, and whether they or the inboxes
 // have used all of theirs. What each replica may have waiting is bounded too, but a node has thousands.
 func (h *Host) backlogged() (behind, full bool) {
-	backlog, limit := h.memory.applyBacklog.Load(), h.backlogLimitBytes()
+	backlog, limit := h.memory.applyBacklog.Load(), max(h.cfg.MemoryBytes/backlogShare, 2*leastShareBytes)
 	outrun := h.memory.unstepped.Load() > max(h.cfg.MemoryBytes/arrivedShare, leastShareBytes)
 	return backlog > limit/2, backlog > limit || outrun
 }

@@ -47,61 +47,28 @@ func (r replayStart) outlasts(more time.Duration, s *Status, now time.Duration) 
 	return lasted >= more/10 && left*lasted.Seconds() >= done*more.Seconds()
 }
 
-func (g *group) takesShortcuts() bool {
-	return g.id != keyspace.DirectoryRange && g.Format() >= formats.V12
-}
-
-// laggard is a follower that has a backlog.
-type laggard struct {
-	group                     *group
-	unappliedBytes, diskBytes int64
-}
-
-// benefit is the processor time of the replay over that of a shortcut. However small the state, a shortcut's capture,
-// installation and flush are counted as the replay of a quarter of an apply queue.
-func (l laggard) benefit() float64 {
-	costBytes := l.diskBytes/copyCheapness + l.group.host.cfg.ApplyBytes/4
-	return float64(l.unappliedBytes) / float64(max(costBytes, 1))
-}
-
-// placeBytes is what its shortcut counts as, of largeShortcutsAtOnce.
-func (l laggard) placeBytes() int64 {
-	return min(max(l.diskBytes, leastShortcutBytes), snapshot.LargeBytes)
-}
-
 // review asks for the shortcuts that skip the most entries for their size, as far as there are places for them.
 func (c *shortcuts) review() {
-	h := c.host
-	if h.memory.applyBacklog.Load() == 0 {
-		c.replays = nil
+	h, before := c.host, c.replays
+	if c.replays = nil; h.memory.applyBacklog.Load() == 0 {
 		return
 	}
-	receiving, wanting := c.sortLaggards()
-	placesBytes := int64(largeShortcutsAtOnce * snapshot.LargeBytes)
-	for _, l := range receiving {
-		placesBytes -= l.placeBytes()
+	type candidate struct {
+		group   *group
+		bytes   int64
+		benefit float64
 	}
-	for _, l := range wanting {
-		if placesBytes > 0 {
-			placesBytes -= l.placeBytes()
-			l.group.do((*replica.Replica).AskForShortcut)
-		}
-	}
-}
-
-// sortLaggards returns the followers whose snapshots are on their way, and those that want a shortcut, in the order of
-// their benefit.
-func (c *shortcuts) sortLaggards() (receiving, wanting []laggard) {
-	h, before, now := c.host, c.replays, c.host.cfg.Runtime.Now()
+	var candidates []candidate
+	now, placesBytes := h.cfg.Runtime.Now(), int64(largeShortcutsAtOnce*snapshot.LargeBytes)
+	placeOf := func(bytes int64) int64 { return min(max(bytes, leastShortcutBytes), snapshot.LargeBytes) }
 	c.replays = map[*group]replayStart{}
 	for _, g := range h.ranges.all() {
-		if !g.hasBacklog.Load() || !g.follows() || !g.takesShortcuts() {
+		if !g.hasBacklog.Load() || !g.follows() || g.id == keyspace.DirectoryRange || g.Format() < formats.V12 {
 			continue
 		}
 		s := g.status()
-		l := laggard{g, int64(s.UnappliedBytes), s.DiskBytes}
 		if h.ranges.isReceiving(g.id) {
-			receiving = append(receiving, l)
+			placesBytes -= placeOf(s.DiskBytes)
 			continue
 		}
 		start, wasWatched := before[g]
@@ -109,17 +76,21 @@ func (c *shortcuts) sortLaggards() (receiving, wanting []laggard) {
 			start = replayStart{now, s.Applied}
 		}
 		c.replays[g] = start
+		benefit := float64(s.UnappliedBytes) * copyCheapness / float64(max(s.DiskBytes, 1))
 		published := g.Published()
 		changesAhead := published != nil && published.Epoch > s.Range.Epoch // which no shortcut may skip
-		// A shortcut is only good to have, and costs the sender much more if its files do not fit here as they are.
-		fits := !h.disk.Tight() && l.diskBytes <= h.cfg.Store.State.RoomForFiles()
-		isWorthwhile := start.outlasts(h.cfg.LongReplay, &s, now) && l.benefit() > 1
-		if !changesAhead && fits && isWorthwhile {
-			wanting = append(wanting, l)
+		if !changesAhead && start.outlasts(h.cfg.LongReplay, &s, now) && benefit > 1 {
+			candidates = append(candidates, candidate{g, s.DiskBytes, benefit})
 		}
 	}
-	slices.SortStableFunc(wanting, func(a, b laggard) int { return cmp.Compare(b.benefit(), a.benefit()) })
-	return receiving, wanting
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.benefit, a.benefit) })
+	for _, next := range candidates {
+		// A shortcut is only good to have, and costs the sender much more if its files do not fit here as they are.
+		if placesBytes > 0 && !h.disk.Tight() && next.bytes <= h.cfg.Store.State.RoomForFiles() {
+			placesBytes -= placeOf(next.bytes)
+			next.group.do((*replica.Replica).AskForShortcut)
+		}
+	}
 }
 
 // sendShortcut answers ShortcutWanted, unless that member is being sent one. It runs in a step.

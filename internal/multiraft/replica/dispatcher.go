@@ -20,12 +20,8 @@ type dispatcher struct {
 func (d *dispatcher) dispatchCommitted() {
 	r := d.r
 	d.dispatchPrepared()
-	for d.last < r.log.Commit && !r.followerFast.holdsBack() {
-		limitBytes := d.limitBytes()
-		if d.bytes >= limitBytes {
-			return
-		}
-		w := d.next(r.log.Commit, limitBytes)
+	for d.last < r.log.Commit && !r.followerFast.holdsBack() && d.bytes < r.ApplyBytes {
+		w := d.next(r.log.Commit)
 		w.Proposals = r.proposer.takeCommitted(d.last)
 		if d.last == r.log.Commit {
 			r.followerFast.endBatch()
@@ -34,17 +30,9 @@ func (d *dispatcher) dispatchCommitted() {
 	}
 }
 
-// limitBytes returns how much the apply worker may have at once.
-func (d *dispatcher) limitBytes() int64 {
-	if r := d.r; r.leadership == nil && !r.proposer.hasProposals() {
-		return r.host.FollowerApplyBytes()
-	}
-	return d.r.ApplyBytes
-}
-
 // HasBacklog reports whether committed entries wait in the log, because the apply worker has all that it may have.
 func (r *Replica) HasBacklog() bool {
-	return r.dispatcher.last < r.log.Commit && r.dispatcher.bytes >= r.dispatcher.limitBytes()
+	return r.dispatcher.bytes >= r.ApplyBytes && r.dispatcher.last < r.log.Commit
 }
 
 // dispatchPrepared dispatches the next committed entries, for as long as those are Prepared.
@@ -68,14 +56,14 @@ func (d *dispatcher) dispatchPrepared() {
 // dispatchAll dispatches the entries up to an index, however many. It is for a replica that has stopped.
 func (d *dispatcher) dispatchAll(index uint64) {
 	for d.last < index {
-		d.r.host.Apply(d.next(index, d.r.ApplyBytes))
+		d.r.host.Apply(d.next(index))
 	}
 }
 
 // next makes a Work of some of the entries up to an index. The log is not trimmed beyond them until it has come back.
-func (d *dispatcher) next(index uint64, limitBytes int64) *Work {
+func (d *dispatcher) next(index uint64) *Work {
 	r := d.r
-	span := r.log.NewSpan(d.last+1, index+1, uint64(max(min(r.ApplyBytes/worksAtOnce, limitBytes), 1)))
+	span := r.log.NewSpan(d.last+1, index+1, uint64(max(r.ApplyBytes/worksAtOnce, 1)))
 	w := &Work{span: span, OnlyWrites: d.last >= r.lastAdmin, Weight: span.Weight()}
 	if span.NeedsDisk() {
 		r.event(observe.LogFetched)

@@ -275,8 +275,6 @@ func (n *node) Send(m Message) {
 	}
 }
 
-func (n *node) FollowerApplyBytes() int64 { return n.group.settings.ApplyBytes }
-
 func (n *node) CatchUp(m Message, fetch *raftlog.Fetch, pacedBytes int) {
 	if n.fetchesHeld {
 		return

@@ -50,8 +50,6 @@ type Host interface {
 	Format() formats.Version
 	// EntryCacheFull reports whether the node has too many entries in memory.
 	EntryCacheFull() bool
-	// FollowerApplyBytes stands in for ApplyBytes while no caller waits for the replica, and is no larger. It is never zero.
-	FollowerApplyBytes() int64
 
 	// Publish tells other goroutines the replica's term, its leader, and whether it may serve reads.
 	// It is called before any message that depends on a change has left. Term zero confirms nobody's read.
