@@ -267,6 +267,8 @@ type foundedView struct {
 	On        []keyspace.NodeID `json:"on"`
 	KeptIndex uint64            `json:"kept_index"` // the end of the log that it goes on from
 	Loss      string            `json:"loss"`
+	// BeyondMend says that it may lose sales which no list of lost carts can name.
+	BeyondMend bool `json:"beyond_mend,omitempty"`
 }
 
 const noLoss, laterWrites, everything = "none", "later writes", "everything"
@@ -329,6 +331,7 @@ func (v *proposalView) takePlan(p *recovery.Proposal) {
 		view := foundedView{
 			Directory: f.Range.IsDirectory(), Start: f.Range.Start, End: f.Range.End,
 			KeptIndex: f.Index, Loss: losses[f.Loss],
+			BeyondMend: !f.Range.IsDirectory() && slices.Contains(p.BeyondMend, f.Range.Span),
 		}
 		for _, m := range f.Range.Members {
 			view.On = append(view.On, m.Node)
@@ -392,6 +395,10 @@ func (v proposalView) printPlan(out io.Writer) {
 		case f.Loss == laterWrites:
 			fmt.Fprintf(out, "At risk: keys %v go on from index %d on %s; any later writes are lost\n",
 				keys, f.KeptIndex, recovery.Names(f.On))
+			if f.BeyondMend {
+				fmt.Fprintln(out, "  That replica may be behind by longer than ids are remembered. "+
+					"A cart or a transfer of that time can be left half done, and not be listed.")
+			}
 		case f.Loss == everything:
 			fmt.Fprintf(out, "Lost: keys %v have no replica left, and begin again empty; "+
 				"if a disk is only unmounted, mount it instead\n", keys)
@@ -417,6 +424,10 @@ func printOutcome(rounds []proposalView) {
 	for _, v := range rounds {
 		if slices.ContainsFunc(v.Founded, func(f foundedView) bool { return f.Loss != noLoss }) {
 			fmt.Fprintln(stdout, "Take stock of the keys at risk, and read larch token list.")
+		}
+		if slices.ContainsFunc(v.Founded, func(f foundedView) bool { return f.BeyondMend }) {
+			fmt.Fprintln(stdout, "The list of lost carts may be incomplete, since some keys may have gone back by over an "+
+				"id window. Compare their orders and transfers with your own records.")
 		}
 		if v.RevokesTokens {
 			fmt.Fprintln(stdout, "Every token has been revoked. Make new ones with larch token create.")

@@ -9,8 +9,16 @@
 **What was tried.** [The ticks now stand still](old-folder-lets-ticks-run.md) while a range has no majority, which mends a recovery that only comes late.
 But here the range kept its majority throughout, so [nothing is left to find](../forks-and-the-mend.md#what-stays).
 To stop the ticks for any absent replica would keep all ids for as long as a machine is dead.
-`larch recover` calls all those keys at risk, but does not say that its list of carts is incomplete.
 
-An independent review does not accept that nothing can be done. Where the history outlasts the id window, it still names the transfer. And a survivor's heartbeats could tell an absence from an idle range, which would allow a warning. Neither is built.
+**What is mended.** The loss is no longer unsaid. Each replica reports the last tick that its state has had, and any write that it lacks came later. If some range may have forgotten a command of that time,
+the plan says of those keys that a cart or a transfer can be left half done and unlisted. The command repeats that at its end. It takes no timer, and does not change what is stored.
+It errs towards saying so: also for a range that has had no write for an id window, or none since the window last changed or an earlier recovery, and for any survivor of 377cd68f in a cluster that is older than its window.
 
-**Test.** The scenario `known-issue-long-absent-survivor-halves-transfer` is expected to fail.
+**What stays.** The transfer is still half done, and is not named. Once the window has passed, a transfer of 2 to a key and a plain addition of 2 leave the same bytes on every survivor. An independent review proposed two more things, which we weighed and did not build:
+
+| Idea | Why not |
+|---|---|
+| Find the transfer in the other key's history | By default the history lasts an hour, and ids a day. So it has never got a sale whose record is forgotten. |
+| Tell an absent replica from an idle range by its heartbeats | It would only spare idle ranges the warning, at the price of writing down heartbeats. |
+
+**Test.** The scenario `known-issue-long-absent-survivor-halves-transfer` has the plan name the keys, and is expected to fail on their count. `TestAPlanNamesTheKeysWhoseLostSalesMayBeForgotten` has the edges.

@@ -129,6 +129,12 @@ func (r Reading) Horizon() Tick {
 	return r.Now - trail
 }
 
+// MayHaveForgottenSince reports whether a range that has had r may have forgotten a command which settled after some
+// tick. r says nothing of the window before Since, which may have been the shortest.
+func (r Reading) MayHaveForgottenSince(settledAfter Tick) bool {
+	return settledAfter.Add(r.Window) < r.Now || settledAfter.Add(MinWindow) < r.Since
+}
+
 // Tolerance is for how long a process may stand still, or leave a connection unread, with no consequence.
 func (r Reading) Tolerance() time.Duration { return tolerancePeriods * r.Period() }
 

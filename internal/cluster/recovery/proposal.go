@@ -70,6 +70,8 @@ type Proposal struct {
 	RevokesTokens bool
 	// Damaged is the replicas that Plan passes over, though new ranges need their keys.
 	Damaged []DamagedReplica
+	// BeyondMend is the new ranges whose lost sales may have been forgotten everywhere, so that no list can name them.
+	BeyondMend []keyspace.Span
 	// Unfinished is the nodes that have yet to enter a lineage which others have entered.
 	Unfinished []keyspace.NodeID
 	// Strays is the nodes that an earlier run has gone on without, and that are running all the same. They are frozen.
@@ -454,7 +456,7 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 			some(gone), cmp.Or(Names(idsOf(c.absent())), "the nodes that had those keys"))
 	default:
 		p.Cluster, p.Plan, p.GivenUp, p.Obstacle = cluster, plan, c.absent(), nil
-		p.Damaged = c.passedOver(plan, NoLoss)
+		p.Damaged, p.BeyondMend = c.passedOver(plan, NoLoss), c.beyondMend(plan)
 		if !p.Separate { // the first cluster may go on running beside a separate one
 			p.MustBeOff = slices.Concat(machinesOf(p.GivenUp), c.origins(true))
 		}

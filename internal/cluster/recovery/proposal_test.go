@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/multiraft/dormant"
@@ -218,6 +219,37 @@ func TestProposals(t *testing.T) {
 		c.build(f)
 		if got := summarize(f.propose(c.options)); !strings.HasPrefix(got, c.want) {
 			t.Errorf("%s:\n got %s\nwant %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAPlanNamesTheKeysWhoseLostSalesMayBeForgotten(t *testing.T) {
+	const window = time.Hour
+	at := func(d time.Duration) ticks.Tick { return ticks.First.Add(d) }
+	for name, c := range map[string]struct {
+		reached ticks.Tick // by the survivor of the left range
+		latest  ticks.Reading
+		isNamed bool
+	}{
+		"behind by the window":      {at(5 * window), ticks.Reading{Now: at(6 * window), Window: window}, false},
+		"behind by more":            {at(5 * window), ticks.Reading{Now: at(6*window) + 1, Window: window}, true},
+		"with no reading, early on": {0, ticks.Reading{Now: at(window), Window: window}, false},
+		"with no reading, later":    {0, ticks.Reading{Now: at(2 * window), Window: window}, true},
+		"since before the window was lengthened": {
+			at(5 * window), ticks.Reading{Now: at(6 * window), Window: 24 * window, Since: at(6 * window)}, true,
+		},
+		"since before an earlier recovery": {at(window), ticks.Founding(window).NextGeneration(), true},
+	} {
+		left, right := describe(2, 2, "", "m", 1, 2, 3), describe(3, 2, "m", "", 1, 2, 3)
+		f := newFleet(1)
+		f.hold(1, left, 1, 5).Ticks = ticks.Reading{Now: c.reached, Window: window}
+		f.hold(1, right, 1, 5).Ticks = c.latest
+		var want []keyspace.Span
+		if c.isNamed {
+			want = append(want, left.Span)
+		}
+		if p, err := f.propose(Options{}); err != nil || p.Plan == nil || !slices.Equal(p.BeyondMend, want) {
+			t.Errorf("%s: the plan is %s, and names %v", name, summarize(p, err), p.BeyondMend)
 		}
 	}
 }

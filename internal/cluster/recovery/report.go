@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/multiraft/dormant"
@@ -78,7 +79,7 @@ func (r *Report) Append(b []byte) []byte {
 		return wire.Uint(wire.Uint(appendExcuse(e.Excuse, b), e.GivenIn), e.GivenTo)
 	})
 	for _, h := range r.Holdings { // a command of format 11 reads no further
-		b = wire.Uint(b, h.Committed)
+		b = h.Ticks.Append(wire.Uint(b, h.Committed))
 	}
 	return b
 }
@@ -104,7 +105,7 @@ func DecodeReport(b []byte) (*Report, error) {
 		}
 	})
 	for i := 0; i < len(r.Holdings) && in.More(); i++ {
-		r.Holdings[i].Committed = in.Uint()
+		r.Holdings[i].Committed, r.Holdings[i].Ticks = in.Uint(), ticks.ReadReading(&in)
 	}
 	return r, in.Err()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/datadir"
@@ -33,6 +34,8 @@ type Holding struct {
 	End     raftlog.EntryID // of the log
 	// Committed is the index up to which the log is known to be committed. An earlier release reports zero.
 	Committed uint64
+	// Ticks is the latest reading that the state has had. Any write that the holding lacks came after it.
+	Ticks ticks.Reading
 	// Recovery says whether the log can be trusted to have all that the replica ever acknowledged.
 	Recovery raftlog.Recovery
 	// Damaged says that part of the state cannot be read. Such a replica can neither vote nor give its keys to a new range.
@@ -147,7 +150,7 @@ func (r *Replicas) holding(meta *statedb.Meta, tail []*pb.Entry) Holding {
 	self, _ := d.On(r.node) // it has no replica id if it has applied its own removal
 	h := Holding{
 		Range: d, Latest: apply.Foresee(d, tail), Replica: self.Replica, End: meta.Applied,
-		Committed: meta.Applied.Index, Recovery: r.store.RecoveryOfNew(self),
+		Committed: meta.Applied.Index, Ticks: meta.Ticks, Recovery: r.store.RecoveryOfNew(self),
 		TailMayAddRows: slices.ContainsFunc(tail, entry.MayAddRows),
 	}
 	if log := r.logOf(meta); log != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/apply"
@@ -57,6 +58,7 @@ type applier struct {
 	effort       effort
 	format       rangeFormat
 	agenda       atomic.Pointer[dedup.Agenda]
+	ticks        atomic.Pointer[ticks.Reading] // the state's latest
 	// untrimmedFrom is the earliest logical time that the history may have, or zero if it has nothing.
 	untrimmedFrom atomic.Int64
 	trimmed       atomic.Int64 // the logical time after which the history is complete for all keys
@@ -317,6 +319,9 @@ func (a *applier) showProgress() {
 	}
 	a.untrimmedFrom.Store(int64(a.machine.UntrimmedFrom()))
 	a.trimmed.Store(int64(a.machine.Trimmed()))
+	if shown := a.ticks.Load(); shown == nil || *shown != meta.Ticks {
+		a.ticks.Store(new(meta.Ticks))
+	}
 	a.group.host.cfg.Ticks.Hear(meta.Ticks)
 	a.group.host.cfg.Clock.Observe(time.Duration(meta.Logical) * time.Microsecond) // so that it goes on after a restart
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
@@ -21,6 +22,7 @@ type Status struct {
 	DiskBytes  int64 // about what a snapshot of it takes on disk, with its history
 	Holds      int
 	Format     formats.Version
+	Ticks      ticks.Reading // the latest that its state has had
 	// AwaitingSave counts the committed entries that a follower is leaving to its leader's next save.
 	AwaitingSave int64
 	// UnappliedBytes is the size of the committed entries that have yet to be applied here.
@@ -76,6 +78,9 @@ func (g *group) status() Status {
 		Effort:       a.effort.total(g.host.cfg.Runtime.Now()),
 		DiskBytes:    a.packedSize() + a.historySize(),
 		AwaitingSave: a.awaitingSave.Load(), StaysFrozen: g.parking.overdue.Load(), Format: g.Format(),
+	}
+	if reading := a.ticks.Load(); reading != nil {
+		s.Ticks = *reading
 	}
 	g.stepping.Lock()
 	defer g.stepping.Unlock()

@@ -102,6 +102,7 @@ func (m *Member) describe(r *recovery.Report) {
 		cannotVote := len(s.Waiting) > 0 || unvouched || s.Dismissed
 		h := recovery.Holding{Leading: s.Leading && m.Directory.Abreast(byItself), Waiting: cannotVote}
 		h.Range, h.Latest, h.Replica, h.End = s.Range, s.Range, s.Replica, raftlog.EntryID{Index: s.Last, Term: s.LastTerm}
+		h.Ticks = s.Ticks
 		if h.Damaged = s.Damaged; s.Amnesiac {
 			h.Recovery = raftlog.Amnesiac
 		} else if s.Recovering || unvouched {

@@ -126,6 +126,9 @@ func summarize(p *recovery.Proposal) string {
 	}
 	for _, f := range p.Plan.Founded[1:] {
 		text += fmt.Sprint([...]string{", copies ", ", risks ", ", empties "}[f.Loss], f.Range.Span)
+		if slices.Contains(p.BeyondMend, f.Range.Span) {
+			text += " beyond mend"
+		}
 	}
 	return text
 }
