@@ -371,19 +371,23 @@ func (r *route) detoured(now time.Duration) bool {
 	return r.way(now) != 0
 }
 
-// reconnecting reports whether the node has only just answered, after a time in which no way reached it.
+// reconnecting reports whether the node has only just answered by the detour, so that its direct answer may yet follow.
+// A node that has paused answers both pings at once, in either order. One that no way has reached must first be dialled.
 func (r *route) reconnecting(now time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	wasAway := r.foundAt >= r.pinged.since+detourLasts
-	return wasAway && now < r.foundAt+reconnectTime
+	if wasAway := r.foundAt >= r.pinged.since+detourLasts; wasAway {
+		return now < r.foundAt+reconnectTime
+	}
+	return now < r.foundAt+pingPeriod
 }
 
 // DeadLinks returns the nodes that answer only through another, in order. It leaves out those that have been removed,
 // since no range needs them. They keep their detours, by which they may hear of their removal.
 //
 // It also leaves out the links that are only crowded, which may have a detour too but still carry heartbeats, and those
-// that are reconnecting. Otherwise a restart or the end of a partition would make every leader step down.
+// that are reconnecting. Otherwise a restart or the end of a partition would make every leader step down. A node that
+// is no neighbour sends no heartbeats, so its link counts as crowded until it is severed.
 func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
 	now := n.cfg.Runtime.Now()
 	if int64(now) >= n.detoursEnd.Load() {
@@ -399,7 +403,8 @@ func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
 }
 
 func (n *Network) isDead(r *route, now time.Duration) bool {
-	return r.severed.Load() || !n.neighbours.All()[r.node].Live && !r.reconnecting(now)
+	neighbour, hasHeartbeats := n.neighbours.All()[r.node]
+	return r.severed.Load() || hasHeartbeats && !neighbour.Live && !r.reconnecting(now)
 }
 
 // HasDeadLink reports whether there are DeadLinks.

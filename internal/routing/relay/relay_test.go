@@ -21,6 +21,8 @@ type trio struct {
 	refusal error  // of its past
 	cutOff  bool   // nothing reaches the third
 	removed keyspace.NodeID
+	// sharesNoRange says that the third is no neighbour of the first, which only forwards calls to it.
+	sharesNoRange bool
 }
 
 func (w *trio) Now() time.Duration                    { return w.now }
@@ -30,8 +32,11 @@ func (*trio) Past(keyspace.NodeID) []byte             { return nil }
 func (w *trio) VetPast(keyspace.NodeID, []byte) error { return w.refusal }
 func (*trio) Boot() uint64                            { return 1 }
 func (*trio) OnChange(func(keyspace.NodeID))          {}
-func (*trio) All() map[keyspace.NodeID]liveness.Neighbour {
-	return map[keyspace.NodeID]liveness.Neighbour{2: {Live: true}}
+func (w *trio) All() map[keyspace.NodeID]liveness.Neighbour {
+	if w.sharesNoRange {
+		return map[keyspace.NodeID]liveness.Neighbour{2: {Live: true}}
+	}
+	return map[keyspace.NodeID]liveness.Neighbour{2: {Live: true}, 3: {}}
 }
 
 type port struct {
@@ -126,5 +131,37 @@ func TestALinkToARemovedNodeIsNotDead(t *testing.T) {
 	w.removed = 3
 	if first.HasDeadLink() || len(first.DeadLinks()) > 0 {
 		t.Errorf("the links to %v still count as dead", first.DeadLinks())
+	}
+}
+
+// In a large cluster a cart's driver calls dozens of nodes that send it no heartbeats. If one of those is slow to read
+// its link, the caller must not take that for dead, and give up all its leaderships.
+func TestALinkToANodeThatIsNoNeighbourIsDeadOnlyOnceSevered(t *testing.T) {
+	w := &trio{address: "here", sharesNoRange: true}
+	first := w.start(1)
+	w.start(2)
+	w.start(3)
+	for w.now < severedAfter+time.Second {
+		w.now += pingPeriod
+		if first.Send(3, peer.Request, nil); first.HasDeadLink() && w.now < severedAfter {
+			t.Fatalf("the link is dead after %v", w.now)
+		}
+	}
+	if !first.HasDeadLink() {
+		t.Error("a link that stayed silent was not found")
+	}
+}
+
+func TestANeighbourThatWakesIsNotTakenForADeadLink(t *testing.T) {
+	w := &trio{address: "here", cutOff: true}
+	first := w.start(1)
+	w.start(2)
+	w.start(3)
+	for _, isAwake := range []bool{false, false, true} {
+		w.now, w.cutOff = w.now+pingPeriod, !isAwake
+		first.Send(3, peer.Request, nil)
+	}
+	if !first.route(3).detoured(w.now) || first.HasDeadLink() {
+		t.Errorf("just after the detour's first answer, the dead links are %v", first.DeadLinks())
 	}
 }
