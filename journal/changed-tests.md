@@ -830,3 +830,12 @@ It found none of them looser.
 - Cases were added to the tests of chores, of the packages' links, of the follower and of a node's problems.
 - Six tests are no longer expected to fail: in `tight_test.go`, `failover_test.go`, `limit_test.go` and `receipts_test.go`, and the scenarios `power-cut-with-bad-page` and `crashed-learner-is-replaced`. The one in `limit_test.go` has lost its control without pauses, and the last its write during the repair.
 - In `TestCallsThatKeepExpiringUnreadAreAnOverloadAndOneBurstOfThemIsNot`, the calls now [come from a backlog](bugs/hasty-client-overloads-idle-nodes.md), as its name says. That review did not see this change.
+
+## Refusals and lateness
+
+| Test | What changed | Why |
+|---|---|---|
+| `TestSpellsOfStolenTimeChangeNothing`, now `TestSpellsOfStolenTimeThatCostNoCommandsChangeNothing` | Its node is late, where it refused commands. | It demanded that a node refuse for 30 s beside idle neighbours, which [another test had as a bug](bugs/shared-machines-pile-up-leaderships.md#refusals-are-not-lateness). |
+| `TestBriefPressureChangesNothing` | Lateness is brief for up to 35 s as before, and refusals for 2 s. | Likewise |
+| `TestAClientKeepsToTheLongestPeriodOfLate` | The longest is 12 ms, and not 3. | [Rounds keep to the links' beat](links-on-the-beat.md). |
+| The relay's tests | Their third node is a silent neighbour, where it was none. | [Only a neighbour's silence shows a dead link](bugs/crowded-link-passes-for-dead.md). |

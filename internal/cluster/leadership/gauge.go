@@ -16,10 +16,14 @@ const (
 
 	// pressureLasts is how long a node counts as pressed after the last sign of it. Refusals come in bursts.
 	pressureLasts = 2 * time.Second
-	// A node lowers its level after firstCutAfter of unbroken pressure. That outlasts a cold start, a compaction, and
-	// the spells of about 30 s in which hosts take a virtual machine's processors. A further step takes nextCutAfter,
-	// in which the last one's transfers are made and the probes see their effect. So does one that takes back a rise.
+	// A late node lowers its level after firstCutAfter of unbroken pressure. That outlasts a cold start, a compaction,
+	// and the spells of about 30 s in which hosts take a virtual machine's processors. A further step takes
+	// nextCutAfter, in which the last one's transfers are made and the probes see their effect. So does one that takes
+	// back a rise.
 	firstCutAfter, nextCutAfter = 35 * time.Second, 5 * time.Second
+	// Refusals cost callers their commands, where lateness costs them only time. So they are borne for no longer than
+	// refusalsBorne while most neighbours are at ease, which is also time enough for a step's transfers.
+	refusalsBorne = 2 * time.Second
 	// mostExcess is how much more a node may carry for its capacity than a neighbour at ease, and still blame itself
 	// for its pressure. Beyond that the load is to blame, as with one hot key, and would press any node that took it.
 	mostExcess = 1.5
@@ -70,6 +74,14 @@ func (n *Neighbourhood) Add(used Usage, strain placement.Strain, hasWithdrawn bo
 // One that has lowered its own level has none. So nodes cannot pass an overload round, each lowering its level in turn.
 func (n Neighbourhood) doesBetter() bool { return n.atEase > 0 && n.Own <= mostExcess*n.mostAtEase }
 
+func (n Neighbourhood) isMostlyAtEase() bool { return 2*n.atEase > n.all }
+
+// bearableStep returns the greatest fall of the node's level that gives each neighbour at ease no more than a step gives
+// each of two. It is at most withdrawnStep.
+func (n Neighbourhood) bearableStep() float64 {
+	return max(withdrawnStep, 1-(1-step)*float64(max(n.atEase, 2))/2)
+}
+
 func (n Neighbourhood) isMostlyPressed() bool { return 2*n.pressed > n.all-n.withdrawn }
 
 // canSpareOne reports whether half of the neighbourhood would still lead without the node, and could bear its load.
@@ -99,8 +111,8 @@ type Outcome struct {
 //
 // A node that has been relieved always looks well, so looking well is no reason to give it the same load again. Its
 // level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold. But it does not
-// keep idle processors from a neighbour that is pressed. Otherwise spells of stolen time that strike every node in turn
-// would lower most levels, and leave the rest to carry the cluster.
+// keep idle processors from a neighbour that is not at ease. Otherwise spells of stolen time that strike every node in
+// turn would lower most levels, and leave the rest to carry the cluster.
 type Gauge struct {
 	cores int
 	level float64
@@ -108,6 +120,8 @@ type Gauge struct {
 	// The node is pressed until pressedUntil. If the pressure lasts without a break until cutAt, the level falls.
 	pressedUntil, cutAt time.Duration
 	settlesAt           time.Duration // firstCutAfter from the last step down
+	// refusingSince is when the node was last seen to refuse nothing, or last took a step down.
+	refusingSince time.Duration
 	// The level rises at riseAt, after a hold that is zero unless the node has had one lately.
 	hold, riseAt time.Duration
 	isRising     bool // the hold is over, so a step down is a relapse
@@ -130,7 +144,10 @@ type withdrawal struct {
 // Observe takes in the node's present signs.
 func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
 	if cores := max(s.Cores, 1); cores != g.cores { // what was learned of the old cores says nothing of the new
-		*g = Gauge{cores: cores, level: 1, withdrawal: g.withdrawal}
+		*g = Gauge{cores: cores, level: 1, withdrawal: g.withdrawal, refusingSince: now}
+	}
+	if !s.Shedding {
+		g.refusingSince = now
 	}
 	if s.Shedding || s.Overworked || s.Impaired != "" {
 		if now >= g.pressedUntil {
@@ -198,7 +215,9 @@ func (g *Gauge) patience(now time.Duration) time.Duration {
 func (g *Gauge) bearPressure(now time.Duration, s Signs) {
 	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.Importing || !s.doesBetter() {
 		g.cutAt = now + g.patience(now)
-	} else if lastSign := g.pressedUntil - pressureLasts; lastSign >= g.cutAt {
+	} else if isUrgent := now >= g.refusingSince+refusalsBorne && s.isMostlyAtEase(); isUrgent && !g.isRising {
+		g.lower(now, s.bearableStep())
+	} else if lastSign := g.pressedUntil - pressureLasts; isUrgent || lastSign >= g.cutAt {
 		g.lower(now, step)
 	}
 }
@@ -209,6 +228,7 @@ func (g *Gauge) lower(now time.Duration, by float64) {
 	}
 	g.level, g.hold, g.isRising = max(g.level*by, leastLevel), max(g.hold, firstHold), false
 	g.settlesAt, g.cutAt, g.riseAt = now+firstCutAfter, now+nextCutAfter, now+g.hold
+	g.refusingSince = now
 	g.room.noteLowered(now)
 }
 
@@ -216,7 +236,7 @@ func (g *Gauge) recover(now time.Duration, s Signs) {
 	// If the others are pressed in its stead, a node tries again at once, unless a second try has failed already.
 	mayRetry := s.isMostlyPressed() && g.hold == firstHold && !g.isRising && now >= g.pressedUntil+nextCutAfter
 	switch rise := g.room.rise(now, s.Occupied); {
-	case g.level < 1 && rise > 1 && s.pressed > 0:
+	case g.level < 1 && rise > 1 && s.atEase < s.all:
 		g.level = min(g.level*rise, 1)
 	case g.level < 1 && (now >= g.riseAt || mayRetry):
 		g.level, g.riseAt, g.isRising = min(g.level/step, 1), now+riseEvery, true

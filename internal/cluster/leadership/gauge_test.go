@@ -23,8 +23,10 @@ type group struct {
 	// occupied, unless it is nil, says how occupied a node's processors are.
 	occupied func(node int) float64
 	isImport bool // the load is an import's, and the nodes have no callers
-	gauges   []Gauge
-	outcomes []Outcome
+	// isOnlyLate says that a node beyond its limit answers late, and refuses nothing.
+	isOnlyLate bool
+	gauges     []Gauge
+	outcomes   []Outcome
 }
 
 func newGroup(load float64, limits ...float64) *group {
@@ -54,6 +56,9 @@ func (g *group) run(d time.Duration) (changes int) {
 	for end := g.now + d; g.now < end; g.now += period {
 		for i, was := range g.outcomes {
 			s := Signs{Processors: cores(1), Shedding: g.led(i) > g.limits[i], Neighbourhood: Neighbourhood{Own: Usage(g.led(i) / was.Capacity)}}
+			if g.isOnlyLate {
+				s.Overworked, s.Shedding = s.Shedding, false
+			}
 			if s.Importing = g.isImport; g.impaired[i] {
 				s.Impaired = health.CPU
 			}
@@ -107,8 +112,9 @@ func TestAWeakNodeFindsItsShareWithinAMinuteAndIsTriedLessAndLessOften(t *testin
 }
 
 // The host of each machine in turn takes most of its processors, for half a minute.
-func TestSpellsOfStolenTimeChangeNothing(t *testing.T) {
+func TestSpellsOfStolenTimeThatCostNoCommandsChangeNothing(t *testing.T) {
 	g, changes := newGroup(300, 100, 100, 100, 100, 100, 100), 0
+	g.isOnlyLate = true
 	for spell := range 12 {
 		g.limits[spell%4] = 20
 		changes += g.run(30 * time.Second)
@@ -172,14 +178,35 @@ func TestAnOverloadIsNotPassedRound(t *testing.T) {
 }
 
 func TestBriefPressureChangesNothing(t *testing.T) {
-	g, changes := newGroup(240, 100, 100, 100), 0
-	for range 20 {
-		g.limits[0] = 10
-		changes += g.run(firstCutAfter - time.Second)
-		g.limits[0] = 100
-		changes += g.run(2 * pressureLasts)
+	for lasts, isOnlyLate := range map[time.Duration]bool{firstCutAfter - time.Second: true, refusalsBorne - period: false} {
+		g, changes := newGroup(240, 100, 100, 100), 0
+		g.isOnlyLate = isOnlyLate
+		for range 20 {
+			g.limits[0] = 10
+			changes += g.run(lasts)
+			g.limits[0] = 100
+			changes += g.run(2 * pressureLasts)
+		}
+		if changes > 0 {
+			t.Errorf("pressure of %v made %d changes", lasts, changes)
+		}
 	}
-	if changes > 0 {
+}
+
+// A host takes most of one machine's processors, and its neighbours have room.
+func TestANodeThatRefusesBesideIdleNeighboursIsRelievedWithinSeconds(t *testing.T) {
+	g := newGroup(300, 20, 100, 100, 100, 100, 100)
+	if g.run(5 * time.Second); g.led(0) > g.limits[0] {
+		t.Errorf("it still leads %.0f", g.led(0))
+	}
+	if changes := g.run(4 * time.Minute); changes > 0 {
+		t.Errorf("there were %d more changes", changes)
+	}
+}
+
+func TestNodesDoNotHurryTheirLoadOnToAFewNeighbours(t *testing.T) {
+	g := newGroup(300, 20, 20, 20, 20, 100, 100)
+	if changes := g.run(firstCutAfter - time.Second); changes > 0 {
 		t.Errorf("there were %d changes", changes)
 	}
 }
