@@ -212,6 +212,20 @@ func (t *Tracker) Farthest() (roundTrip time.Duration) {
 	return roundTrip
 }
 
+// Nearest returns the shortest round trip to any live neighbour, or zero if there is none.
+func (t *Tracker) Nearest() time.Duration {
+	roundTrip, isAlone := roundtrip.Max, true
+	for _, n := range t.All() {
+		if n.Live {
+			roundTrip, isAlone = min(roundTrip, n.RoundTrip), false
+		}
+	}
+	if isAlone {
+		return 0
+	}
+	return roundTrip
+}
+
 // All returns every neighbour. The map must not be changed.
 func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
 

@@ -21,22 +21,18 @@ const (
 	ampleRate = 16_000
 	// retrialAfter is how long a node waits after a trial that has lowered its rate. A trial lasts for one review.
 	retrialAfter = 50 * reviewPeriod
-	// stickiness is the share of the rate at which a period began, below which it may end at once.
+	// stickiness is the share of the rate at which a period began, below which it may end before its dwell is over.
 	stickiness = 0.75
-	// dwell is how long it lasts otherwise. A longer period lowers the use of the processors, which is thus no proof
-	// that a shorter one would do.
-	dwell = 5 * time.Second
 )
 
-// rungs are the periods, each with the shares of the processors' time beyond which a node leaves it.
-// The gap between beginning a period and ending it is wider than the share that the period saves.
+// rungs are the periods of a node's rounds.
 var rungs = [...]struct {
-	period                    time.Duration
-	shorterBelow, longerAbove float64
+	period time.Duration
+	limits
 }{
-	{0, 0, 0.72},
-	{shortestPeriod, 0.38, 0.74},
-	{LongestPeriod, 0.55, 1},
+	{0, limits{0, 0.72}},
+	{shortestPeriod, limits{0.38, 0.74}},
+	{LongestPeriod, limits{0.55, 1}},
 }
 
 // Node is the Ticker of a node. Its period is the shortest that leaves the processors some time to spare.
@@ -48,7 +44,8 @@ type Node struct {
 
 	mu        sync.Mutex // held for a review
 	cpuShare  func() float64
-	lastShare float64
+	links     *Links // or nil
+	ladder    ladder
 	rung      int
 	roseAt    time.Duration // when the rung last rose
 	roseRate  float64       // the commands a second then
@@ -68,6 +65,13 @@ func (n *Node) Follow(cpuShare func() float64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cpuShare = cpuShare
+}
+
+// KeepTo has the node's longest rounds keep to the beat of its links, while they have one.
+func (n *Node) KeepTo(links *Links) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.links = links
 }
 
 // Count notes commands that have arrived.
@@ -96,7 +100,11 @@ func (n *Node) review(now time.Duration, rate float64) {
 		n.roseAt, n.roseRate = now, rate
 	}
 	n.rung = rung
-	n.period.Store(int64(rungs[rung].period))
+	period := rungs[rung].period
+	if period == LongestPeriod && n.links != nil {
+		period = max(period, beatsPerRound*n.links.Beat())
+	}
+	n.period.Store(int64(period))
 }
 
 // try returns the rung that is wanted, or a lower one if that has been seen to slow the callers.
@@ -131,17 +139,7 @@ func (n *Node) rungForRate(times float64) (rung int) {
 	return rung
 }
 
-// rungForCPU goes by two reviews in a row, so that a collection or a merge changes nothing.
 func (n *Node) rungForCPU(now time.Duration, rate float64) int {
-	share, present := n.cpuShare(), rungs[n.rung]
-	least, most := min(share, n.lastShare), max(share, n.lastShare)
-	n.lastShare = share
 	mayEnd := rate < stickiness*n.roseRate || now > n.roseAt+dwell
-	switch {
-	case least > present.longerAbove:
-		return n.rung + 1
-	case most < present.shorterBelow && mayEnd:
-		return n.rung - 1
-	}
-	return n.rung
+	return n.ladder.next(n.cpuShare(), n.rung, rungs[n.rung].limits, mayEnd)
 }

@@ -5,6 +5,8 @@
 // A little later the node begins a round: it takes up everything that has come.
 // A round's commands then share their entries, packets and syncs, and wait for no other timer.
 //
+// Its links to distant nodes may get a beat too; see Links.
+//
 // While it has time to spare the period is zero, however many its clients are, and nothing waits at all.
 package pace
 
@@ -18,7 +20,8 @@ import (
 )
 
 const (
-	// A period is zero or one of these. So a client's ticks fall on those of every node that it writes to.
+	// A period is zero, or the shortest doubled some times. So a client's ticks fall on those of every node that it
+	// writes to. Only a node whose links have a beat goes beyond the longest.
 	shortestPeriod, LongestPeriod = 1500 * time.Microsecond, 3 * time.Millisecond
 	// lagShare of a period lies between the clients' writing and the node's round, for their packets to arrive in.
 	lagShare = 3
@@ -89,7 +92,7 @@ func NewClient(rt sched.Runtime, clock *clustertime.Clock) *Client {
 // Hear takes a node's period. The client keeps to the longest that it has heard of lately.
 func (c *Client) Hear(period, now time.Duration) {
 	if period >= c.Period() || now > time.Duration(c.heardAt.Load())+reviewPeriod {
-		c.period.Store(int64(min(period, LongestPeriod)))
+		c.period.Store(int64(min(period, beatsPerRound*longestBeat)))
 		c.heardAt.Store(int64(now))
 	}
 }

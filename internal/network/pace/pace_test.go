@@ -145,7 +145,7 @@ func TestAClientKeepsToTheLongestPeriodOfLate(t *testing.T) {
 	c := NewClient(b.rt, b.clock)
 	c.Hear(time.Hour, 0)
 	c.Hear(0, reviewPeriod)
-	if c.Period() != LongestPeriod {
+	if c.Period() != beatsPerRound*longestBeat {
 		t.Errorf("the period is %v", c.Period())
 	}
 	c.Hear(0, reviewPeriod+1)

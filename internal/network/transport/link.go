@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -58,7 +59,8 @@ type link struct {
 	mu       sync.Mutex
 	queue    batch
 	account  budget.Account
-	messages uint64 // ever queued
+	messages uint64        // ever queued
+	tookAt   time.Duration // when the queue was last taken to be written
 	running  bool
 	session  *session      // nil unless there is a connection
 	backOff  time.Duration // zero unless the last dial failed
@@ -67,15 +69,21 @@ type link struct {
 
 func (l *link) send(topic peer.Topic, message []byte) bool {
 	l.mu.Lock()
-	first := len(l.queue.buf) == 0
+	before, idle := len(l.queue.buf), time.Duration(math.MaxInt64)
+	if before == 0 && l.lane != peer.Bulk { // whose senders wait for their own writes
+		idle = l.network.now() - l.tookAt
+	}
 	taken := l.reachable() && len(l.queue.buf)+len(message) <= maxQueuedBytes && l.claim(topic, len(message))
 	if taken {
 		l.queue.add(topic, message)
 		l.messages++
 	}
+	hasOutgrownHurry := before <= maxHurriedBytes && len(l.queue.buf) > maxHurriedBytes
 	l.mu.Unlock()
-	if taken && first {
-		l.network.cfg.Defer(l)
+	if hasOutgrownHurry { // waiting for more would save no packet
+		l.alarm.Wake()
+	} else if taken && before == 0 {
+		l.network.cfg.Defer(l, idle)
 	}
 	return taken
 }
@@ -312,7 +320,7 @@ func (l *link) watch(s *session, idle pace.Alarm) (stop func()) {
 // take swaps the queue for an empty one. It needs both locks.
 func (l *link) take() batch {
 	b := l.queue
-	l.queue, l.spare = batch{buf: l.spare}, nil
+	l.queue, l.spare, l.tookAt = batch{buf: l.spare}, nil, l.network.now()
 	return b
 }
 

@@ -58,8 +58,8 @@ type Config struct {
 
 	// Budget has the memory for what waits to be sent. Nil means that of an ample node.
 	Budget *budget.Budget
-	// Defer says when to write; see sched.Runtime. Nil means at once.
-	Defer func(sched.Waker)
+	// Defer says when a link is to write, given for how long it has not; see pace.Links. Nil means at once.
+	Defer func(link sched.Waker, idle time.Duration)
 	// Join runs the delivery of a frame; see sched.Runtime. Nil means just that.
 	Join func(sched.Task)
 	// IdleTimeout closes a connection that carries nothing. Zero means 30 seconds.
@@ -94,7 +94,7 @@ func New(cfg Config) *Network {
 	cfg.IdleTimeout = cmp.Or(cfg.IdleTimeout, defaultIdleTimeout)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
 	if cfg.Defer == nil {
-		cfg.Defer = sched.Waker.Wake
+		cfg.Defer = func(link sched.Waker, _ time.Duration) { link.Wake() }
 	}
 	if cfg.Join == nil {
 		cfg.Join = sched.Task.Run

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/network/watchdog"
 	"github.com/larchkv/larch/internal/routing/stream"
@@ -506,5 +507,36 @@ func TestAFloodDisplacesOnlyItsOwnFromTheSparePlaces(t *testing.T) {
 	}
 	if elsewhere.closed || operator.closed || !first.closed || len(p.spares.taken) != 4 {
 		t.Errorf("closed: another host's %v, an operator's %v, the flood's first %v; %d are open", elsewhere.closed, operator.closed, first.closed, len(p.spares.taken))
+	}
+}
+
+func TestALinkThatIsHeldBackGathersMessagesUntilItHasAFrameOfThem(t *testing.T) {
+	var isHeld atomic.Bool
+	held := make(chan time.Duration, 16)
+	a := startNode(t, 1, func(cfg *Config) {
+		cfg.Defer = func(link sched.Waker, idle time.Duration) {
+			if isHeld.Load() {
+				held <- idle
+			} else {
+				link.Wake()
+			}
+		}
+	})
+	b := startNode(t, 2)
+	a.meet(b)
+	began := time.Now()
+	a.Send(2, peer.Replica, numbered(0, 1))
+	b.next(t)
+	isHeld.Store(true)
+	a.Send(2, peer.Replica, numbered(1, 1))
+	a.Send(2, peer.Replica, numbered(2, 1))
+	if idle := <-held; len(held) > 0 || idle > time.Since(began) {
+		t.Errorf("the link asked %d more times, and had been idle for %v", len(held), idle)
+	}
+	a.Send(2, peer.Replica, numbered(3, maxHurriedBytes))
+	for i := range 3 {
+		if got := binary.LittleEndian.Uint64(b.next(t).message); got != uint64(i+1) {
+			t.Errorf("message %d came in place of %d", got, i+1)
+		}
 	}
 }

@@ -29,6 +29,7 @@ func (g gauges) Collect(series chan<- prometheus.Metric) {
 	out.gauge("budget_used_bytes", "Memory that is claimed for requests and replies.", int64(b.Used()))
 	out.gauge("budget_bytes", "Memory that can be claimed for requests and replies.", int64(b.Limit()))
 	out.gauge("budget_waiting", "Large requests and replies that wait for memory.", int64(b.Waiting()))
+	out.seconds("link_beat_seconds", "Time between a busy link's writes to another node, or zero.", g.node.linkPace.Load().Beat())
 	out.seconds("round_period_seconds", "Time between rounds, or zero while there is CPU to spare.", g.member.Rounds.Period())
 	g.problems(out)
 	g.host(out)

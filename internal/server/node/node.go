@@ -24,6 +24,7 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/ops/adminclient"
@@ -80,8 +81,9 @@ type node struct {
 	console   *console.Console
 
 	// These are set when the node becomes a member, and may be read once api is not nil.
-	network *transport.Network
-	api     atomic.Pointer[clientapi.Node]
+	network  *transport.Network
+	linkPace atomic.Pointer[pace.Links] // nil until the node is a member
+	api      atomic.Pointer[clientapi.Node]
 
 	leaving atomic.Bool
 	sought  atomic.Bool // --join has led to a cluster
@@ -199,7 +201,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: nodes.Address, Past: nodes.Past, VetPast: nodes.VetPast,
-				Mux: mux, Logger: cfg.Logger, Defer: n.runtime.Defer, Join: n.runtime.Join, TLS: n.peerTLS, Budget: n.budget,
+				Mux: mux, Logger: cfg.Logger, Defer: n.deferLink, Join: n.runtime.Join, TLS: n.peerTLS, Budget: n.budget,
 			})
 			return n.network
 		},
@@ -237,8 +239,12 @@ func (n *node) becomeMember(m *core.Member) {
 	if n.tokens != nil {
 		n.tokens.follow(n.runtime, m)
 	}
+	n.linkPace.Store(pace.NewLinks(pace.LinksConfig{
+		Runtime: n.runtime, Clock: m.Clock, CPUShare: cpuload.NewMeter().Share, Nearest: m.Liveness.Nearest,
+	}))
 	n.network.Start(n.port)
 	m.Rounds.Follow(cpuload.NewMeter().Share)
+	m.Rounds.KeepTo(n.linkPace.Load())
 	n.reactor.SetDoor(reactor.Door{Admission: m.Admission, UnderWay: m.Router.UnderWay, Count: m.Rounds.Count})
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
 	n.redis.Open(resp.Node{
@@ -253,6 +259,15 @@ func (n *node) becomeMember(m *core.Member) {
 		Router: m.Router, Directory: m.Directory.Cache, Time: m.Time(), HasNews: m.HasNews, Format: m.Upgrader.Active,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
+}
+
+// deferLink is transport.Config.Defer. The network takes messages before there is a member to pace it.
+func (n *node) deferLink(link sched.Waker, idle time.Duration) {
+	if links := n.linkPace.Load(); links != nil {
+		links.Defer(link, idle)
+	} else {
+		link.Wake()
+	}
 }
 
 // serve starts the APIs. Each server runs until stop closes it.
