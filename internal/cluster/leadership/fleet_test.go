@@ -29,6 +29,8 @@ type modelFleet struct {
 }
 
 type modelNode struct {
+	served     float64 // by measuredAt
+	measuredAt time.Duration
 	id         keyspace.NodeID
 	limit      float64
 	replicas   float64
@@ -95,6 +97,8 @@ func (f *modelFleet) run(d time.Duration) (transfers int) {
 
 func (f *modelFleet) measure(n *modelNode, heard []placement.Load) {
 	signs := Signs{Processors: cores(4), Shedding: n.rate() > n.limit, Neighbourhood: Neighbourhood{Own: UsageOf(n.load)}}
+	n.served, n.measuredAt = n.served+min(n.rate(), n.limit)*(f.now-n.measuredAt).Seconds(), f.now
+	signs.Commands = uint64(n.served)
 	for _, id := range n.neighbours {
 		if id != n.id {
 			signs.Add(UsageOf(heard[id]), heard[id].Strain, false)

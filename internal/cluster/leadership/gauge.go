@@ -22,7 +22,7 @@ const (
 	// back a rise.
 	firstCutAfter, nextCutAfter = 35 * time.Second, 5 * time.Second
 	// Refusals cost callers their commands, where lateness costs them only time. So they are borne for no longer than
-	// refusalsBorne while most neighbours are at ease, which is also time enough for a step's transfers.
+	// refusalsBorne while most neighbours cope, in which time the node also sees how much it can serve.
 	refusalsBorne = 2 * time.Second
 	// mostExcess is how much more a node may carry for its capacity than a neighbour at ease, and still blame itself
 	// for its pressure. Beyond that the load is to blame, as with one hot key, and would press any node that took it.
@@ -54,7 +54,7 @@ type Neighbourhood struct {
 	Own Usage // the node's
 
 	all, withdrawn, pressed, atEase int
-	mostAtEase                      Usage
+	mostAtEase, sumAtEase           Usage
 }
 
 // Add counts a neighbour.
@@ -66,7 +66,7 @@ func (n *Neighbourhood) Add(used Usage, strain placement.Strain, hasWithdrawn bo
 	case strain == placement.Pressed:
 		n.pressed++
 	case strain == placement.AtEase:
-		n.atEase, n.mostAtEase = n.atEase+1, max(n.mostAtEase, used)
+		n.atEase, n.mostAtEase, n.sumAtEase = n.atEase+1, max(n.mostAtEase, used), n.sumAtEase+used
 	}
 }
 
@@ -74,12 +74,20 @@ func (n *Neighbourhood) Add(used Usage, strain placement.Strain, hasWithdrawn bo
 // One that has lowered its own level has none. So nodes cannot pass an overload round, each lowering its level in turn.
 func (n Neighbourhood) doesBetter() bool { return n.atEase > 0 && n.Own <= mostExcess*n.mostAtEase }
 
-func (n Neighbourhood) isMostlyAtEase() bool { return 2*n.atEase > n.all }
+func (n Neighbourhood) mostlyCopes() bool { return 2*(n.pressed+n.withdrawn) < n.all }
 
-// bearableStep returns the greatest fall of the node's level that gives each neighbour at ease no more than a step gives
-// each of two. It is at most withdrawnStep.
-func (n Neighbourhood) bearableStep() float64 {
-	return max(withdrawnStep, 1-(1-step)*float64(max(n.atEase, 2))/2)
+// stepFor returns by what factor a node that refuses commands should lower its capacity, given how many it serves for
+// each unit of that. Its share is then a step below what it serves. So a node that is still passing on what its last
+// fall has cost it does not fall again.
+//
+// No neighbour that copes gets more by one fall than a step gives each of two, and no fall is beyond withdrawnStep.
+func (n Neighbourhood) stepFor(served Usage) float64 {
+	coping := max(n.all-n.pressed-n.withdrawn, 2)
+	bearable := max(withdrawnStep, 1-(1-step)*float64(coping)/2)
+	if usual := n.sumAtEase / Usage(n.atEase); usual > 0 {
+		return max(bearable, step*float64(served/usual))
+	}
+	return bearable
 }
 
 func (n Neighbourhood) isMostlyPressed() bool { return 2*n.pressed > n.all-n.withdrawn }
@@ -93,7 +101,8 @@ func (n Neighbourhood) canSpareOne() bool {
 type Signs struct {
 	liveness.Processors
 	liveness.Finding
-	Shedding bool // it is refusing commands for its load, and not only for a burst or a pause
+	Shedding bool   // it is refusing commands for its load, and not only for a burst or a pause
+	Commands uint64 // that it has served so far
 	// Importing says that an import has the whole node. That goes as fast as the node can, so the pressure that it
 	// causes says nothing of how many callers the node could serve.
 	Importing bool
@@ -120,8 +129,7 @@ type Gauge struct {
 	// The node is pressed until pressedUntil. If the pressure lasts without a break until cutAt, the level falls.
 	pressedUntil, cutAt time.Duration
 	settlesAt           time.Duration // firstCutAfter from the last step down
-	// refusingSince is when the node was last seen to refuse nothing, or last took a step down.
-	refusingSince time.Duration
+	refusing            refusing
 	// The level rises at riseAt, after a hold that is zero unless the node has had one lately.
 	hold, riseAt time.Duration
 	isRising     bool // the hold is over, so a step down is a relapse
@@ -131,6 +139,12 @@ type Gauge struct {
 	// The node does not withdraw before staysUntil, since its last withdrawal turned out to be a mistake.
 	staysUntil time.Duration
 	isNeeded   bool // the mistake was that its neighbours could not cope, so until then it bears being impaired
+}
+
+// refusing is a stretch of a node's refusals. It begins when the node was last seen to refuse nothing, or was last judged.
+type refusing struct {
+	since    time.Duration
+	commands uint64 // that it had served by then
 }
 
 // withdrawal is a spell in which a node leads nothing, because it is impaired.
@@ -144,10 +158,10 @@ type withdrawal struct {
 // Observe takes in the node's present signs.
 func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
 	if cores := max(s.Cores, 1); cores != g.cores { // what was learned of the old cores says nothing of the new
-		*g = Gauge{cores: cores, level: 1, withdrawal: g.withdrawal, refusingSince: now}
+		*g = Gauge{cores: cores, level: 1, withdrawal: g.withdrawal, refusing: refusing{now, s.Commands}}
 	}
 	if !s.Shedding {
-		g.refusingSince = now
+		g.refusing = refusing{now, s.Commands}
 	}
 	if s.Shedding || s.Overworked || s.Impaired != "" {
 		if now >= g.pressedUntil {
@@ -215,10 +229,20 @@ func (g *Gauge) patience(now time.Duration) time.Duration {
 func (g *Gauge) bearPressure(now time.Duration, s Signs) {
 	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.Importing || !s.doesBetter() {
 		g.cutAt = now + g.patience(now)
-	} else if isUrgent := now >= g.refusingSince+refusalsBorne && s.isMostlyAtEase(); isUrgent && !g.isRising {
-		g.lower(now, s.bearableStep())
-	} else if lastSign := g.pressedUntil - pressureLasts; isUrgent || lastSign >= g.cutAt {
+	} else if s.mostlyCopes() && now >= g.refusing.since+refusalsBorne {
+		g.relieve(now, s)
+	} else if lastSign := g.pressedUntil - pressureLasts; lastSign >= g.cutAt {
 		g.lower(now, step)
+	}
+}
+
+// relieve ends a stretch of refusals, and lowers the level by what the node has served in it.
+func (g *Gauge) relieve(now time.Duration, s Signs) {
+	servedRate := float64(s.Commands-g.refusing.commands) / (now - g.refusing.since).Seconds()
+	g.refusing = refusing{now, s.Commands}
+	const leastFall = 0.9 // a smaller one would be lost in the balancer's friction
+	if by := s.stepFor(Usage(servedRate / (float64(g.cores) * g.level))); by <= leastFall {
+		g.lower(now, by)
 	}
 }
 
@@ -228,7 +252,6 @@ func (g *Gauge) lower(now time.Duration, by float64) {
 	}
 	g.level, g.hold, g.isRising = max(g.level*by, leastLevel), max(g.hold, firstHold), false
 	g.settlesAt, g.cutAt, g.riseAt = now+firstCutAfter, now+nextCutAfter, now+g.hold
-	g.refusingSince = now
 	g.room.noteLowered(now)
 }
 

@@ -25,6 +25,7 @@ type group struct {
 	isImport bool // the load is an import's, and the nodes have no callers
 	// isOnlyLate says that a node beyond its limit answers late, and refuses nothing.
 	isOnlyLate bool
+	served     []float64 // so far
 	gauges     []Gauge
 	outcomes   []Outcome
 }
@@ -32,6 +33,7 @@ type group struct {
 func newGroup(load float64, limits ...float64) *group {
 	n := len(limits)
 	g := &group{load: load, limits: limits, impaired: make([]bool, n), gauges: make([]Gauge, n), outcomes: make([]Outcome, n)}
+	g.served = make([]float64, n)
 	for i := range n {
 		g.outcomes[i] = g.gauges[i].Observe(0, Signs{Processors: cores(1)})
 	}
@@ -56,7 +58,8 @@ func (g *group) run(d time.Duration) (changes int) {
 	for end := g.now + d; g.now < end; g.now += period {
 		for i, was := range g.outcomes {
 			s := Signs{Processors: cores(1), Shedding: g.led(i) > g.limits[i], Neighbourhood: Neighbourhood{Own: Usage(g.led(i) / was.Capacity)}}
-			if g.isOnlyLate {
+			g.served[i] += min(g.led(i), g.limits[i]) * period.Seconds()
+			if s.Commands = uint64(g.served[i]); g.isOnlyLate {
 				s.Overworked, s.Shedding = s.Shedding, false
 			}
 			if s.Importing = g.isImport; g.impaired[i] {
@@ -201,6 +204,23 @@ func TestANodeThatRefusesBesideIdleNeighboursIsRelievedWithinSeconds(t *testing.
 	}
 	if changes := g.run(4 * time.Minute); changes > 0 {
 		t.Errorf("there were %d more changes", changes)
+	}
+}
+
+// Its transfers take seconds, in which it goes on refusing.
+func TestANodeThatIsALittleOverloadedFallsByOneStep(t *testing.T) {
+	var g Gauge
+	var o Outcome
+	const served, usual = 9500, 10_000
+	for now := time.Duration(0); now < 3*refusalsBorne; now += period {
+		s := Signs{Processors: cores(1), Shedding: true, Commands: uint64(served * now.Seconds())}
+		for range 8 {
+			s.Add(usual, placement.AtEase, false)
+		}
+		o = g.Observe(now, s)
+	}
+	if o.Level > step || o.Level < 0.9*step {
+		t.Errorf("its level is %.2f", o.Level)
 	}
 }
 

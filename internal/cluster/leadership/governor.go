@@ -35,6 +35,7 @@ type Config struct {
 type Self struct {
 	Shedding  func() bool   // see Signs
 	Importing func() bool   // see Signs
+	Commands  func() uint64 // see Signs
 	Load      func() string // as its heartbeats carry it
 }
 
@@ -64,6 +65,7 @@ func (g *Governor) Look(self Self) {
 	if isUntroubled := signs == (Signs{Processors: signs.Processors}) && was.Level == 1 && was.Slow == ""; !isUntroubled {
 		signs.Neighbourhood, signs.Importing = g.survey(self), self.Importing()
 	}
+	signs.Commands = self.Commands()
 	if is := g.gauge.Observe(g.cfg.Runtime.Now(), signs); is != was {
 		g.outcome.Store(&is)
 		g.report(was, is)

@@ -103,7 +103,7 @@ func assemble(c *Core) (*Member, error) {
 	}
 	m.started = rt.Now()
 	governed := leadership.Self{
-		Shedding: m.Admission.Shedding, Load: m.rebalancer.Load,
+		Shedding: m.Admission.Shedding, Commands: m.Host.Commands, Load: m.rebalancer.Load,
 		Importing: func() bool { return m.Host.Chores().HasWholeNode(chores.Import) },
 	}
 	m.Liveness.Start(liveness.Self{
