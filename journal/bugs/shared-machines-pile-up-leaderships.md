@@ -23,11 +23,18 @@ Nodes that merely pause [refuse for no two seconds in a row](../a-pause-is-no-ov
 | Choice | Why |
 |---|---|
 | One new constant, of 2 s | Admission has by then refused for over a second, which no burst causes. It is also time for one step's transfers. |
-| Only while most neighbours are at ease | One such neighbour was enough for the slow rule. With that, a general overload would lower one node after another within seconds. |
-| A step grows with the neighbours at ease, up to a half | Halving beside two would turn an overload of 7% into one of 20% for them. Steps of a fifth beside eight would take 15 s to begin to tell. |
+| Only while most neighbours cope | One such neighbour was enough for the slow rule. With that, a general overload would lower one node after another within seconds. |
+| The node falls to a step below what it serves | See the wrong guess below. |
+| The largest step grows with the neighbours that cope, up to a half | Halving beside two would turn an overload of 7% into one of 20% for them. Steps of a fifth beside eight would take 15 s to begin to tell. |
 | Going by stolen time, which the kernel reports | Not built. It would tell a host's doing at once, but not a slow processor's or a container's limit. |
 | Keeping a range's last rate while its node refuses | Not built. The second step makes up for the rate that is hidden. |
 
 Quick relief also means that no neighbour stays pressed, so lowered capacities never rose early. They now rise beside any neighbour that is not at ease.
 
-**Tests.** `TestANodeThatRefusesBesideIdleNeighboursIsRelievedWithinSeconds`, `TestNodesDoNotHurryTheirLoadOnToAFewNeighbours`, `TestANodeWithIdleProcessorsRisesWhenANeighbourIsPressed`, `TestAnAilingLeaderSparesAPressedVoter` and `TestAPressedNodeIsRelievedByNeighboursWhoseFollowersAreBusy`.
+**A wrong guess.** At first the node fell by the largest step, every 2 s for as long as it refused. On [sixty VMs](../the-whole-shop-by-carts.md) that overshot: refusals outlast their cause, since callers retry.
+Nodes that were a tenth over their limit fell to an eighth. Others then carried 46,000 commands a second beside a mean of 30,000, and fell in turn. In 10,000 commands, 50 to 300 were given up.
+What a refusing node serves is a measurement of its capacity, so it now falls by that. The next trial gave up about 10.
+
+After a fall has had 35 s to tell, a node compares what it carries for each of its *cores* with its neighbours. Before, one large range on a lowered node passed for a hot key, and stayed for good. That change has not run on VMs.
+
+**Tests.** `TestANodeThatRefusesBesideIdleNeighboursIsRelievedWithinSeconds`, `TestANodeThatIsALittleOverloadedFallsByOneStep`, `TestNodesDoNotHurryTheirLoadOnToAFewNeighbours`, `TestANodeWithIdleProcessorsRisesWhenANeighbourIsPressed`, `TestAnAilingLeaderSparesAPressedVoter` and `TestAPressedNodeIsRelievedByNeighboursWhoseFollowersAreBusy`.

@@ -70,9 +70,12 @@ func (n *Neighbourhood) Add(used Usage, strain placement.Strain, hasWithdrawn bo
 	}
 }
 
-// doesBetter reports whether some neighbour carries about as much for its capacity as the node, and has room for more.
-// One that has lowered its own level has none. So nodes cannot pass an overload round, each lowering its level in turn.
-func (n Neighbourhood) doesBetter() bool { return n.atEase > 0 && n.Own <= mostExcess*n.mostAtEase }
+// doesBetter reports whether some neighbour carries about as much for its capacity as the node does, and has room for
+// more. One that has lowered its own level has none. So nodes cannot pass an overload round, each lowering its level in
+// turn.
+func (n Neighbourhood) doesBetter(own Usage) bool {
+	return n.atEase > 0 && own <= mostExcess*n.mostAtEase
+}
 
 func (n Neighbourhood) mostlyCopes() bool { return 2*(n.pressed+n.withdrawn) < n.all }
 
@@ -227,7 +230,11 @@ func (g *Gauge) patience(now time.Duration) time.Duration {
 }
 
 func (g *Gauge) bearPressure(now time.Duration, s Signs) {
-	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.Importing || !s.doesBetter() {
+	own := s.Own
+	if now >= g.settlesAt { // what its last step has not moved by now is too large a range for that step, and no hot key
+		own *= Usage(g.level)
+	}
+	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.Importing || !s.doesBetter(own) {
 		g.cutAt = now + g.patience(now)
 	} else if s.mostlyCopes() && now >= g.refusing.since+refusalsBorne {
 		g.relieve(now, s)
