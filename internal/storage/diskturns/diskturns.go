@@ -27,6 +27,9 @@ const (
 	// A turn should take leastTurn. On a disk whose every sync is slow it may take as long as syncsPerTurn of the log's
 	// quickest, or nearly all of it would go to that fixed cost.
 	leastTurn, syncsPerTurn = 3 * time.Millisecond, 6
+	// No disk that can carry a node writes less than leastBytesPerSecond. So a turn that was slower than that has waited
+	// for something other than its piece, such as another tenant's writes.
+	leastBytesPerSecond = 25 << 20
 
 	// A file system may discard a deleted file's blocks after the deletion has returned, and syncs wait for that too.
 	// So deletions are also spaced out. deletionBytesPerSecond is over five times what a node of the shop needs.
@@ -45,7 +48,7 @@ type FS struct {
 	turn       chan struct{}
 	pieceBytes atomic.Int64 // changes only in a turn
 
-	// The log's writer sets these.
+	// The log's writer sets these, and a turn may raise the second.
 	logSyncedAt  atomic.Int64 // since began, or zero
 	quickestSync atomic.Int64 // lately, or zero
 }
@@ -87,8 +90,12 @@ func (fs *FS) Remove(name string) error {
 	fs.turn <- struct{}{}
 	err = fs.FS.Remove(name)
 	<-fs.turn
-	time.Sleep(min(time.Duration(float64(info.Size())/deletionBytesPerSecond*float64(time.Second)), maxDeletionPause))
+	time.Sleep(min(timeFor(info.Size(), deletionBytesPerSecond), maxDeletionPause))
 	return err
+}
+
+func timeFor(bytes int64, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(bytes) / bytesPerSecond * float64(time.Second))
 }
 
 func (fs *FS) logIsActive() bool {
@@ -104,8 +111,14 @@ func (fs *FS) syncInTurn(bytes int64, sync func() error) error {
 	err := sync()
 	took, piece := time.Since(began), fs.pieceBytes.Load()
 	switch allowed := max(leastTurn, syncsPerTurn*time.Duration(fs.quickestSync.Load())); {
+	case took > allowed && took > timeFor(max(bytes, piece), leastBytesPerSecond):
+		// Smaller pieces would each wait as long, and flushes would fall behind until all writes stopped. So the wait
+		// counts as the cost of any sync, until the log has a quicker one.
+		fs.quickestSync.Store(int64(took / 2))
 	case took > allowed:
 		fs.pieceBytes.Store(max(piece*3/4, minPieceBytes))
+	case bytes >= piece && took < allowed/2:
+		fs.pieceBytes.Store(min(piece*2, maxPieceBytes))
 	case bytes >= piece:
 		fs.pieceBytes.Store(min(piece*9/8, maxPieceBytes))
 	}

@@ -124,6 +124,24 @@ func TestTheLogWaitsForOnePieceAndBulkWorkGetsTheRest(t *testing.T) {
 	}
 }
 
+func TestBulkWorkGoesOnWhileEverySyncIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const usual, spell = 200 * time.Microsecond, 30 * time.Millisecond
+		d := &device{FS: vfs.NewMem(), fixed: usual, bytesPerSecond: 200 << 20}
+		fs := New(d)
+		race(fs, "", 5)
+		d.fixed = spell
+		// A turn and a sync of the log alternate, so the largest pieces would give 50 MiB a second.
+		if _, rate := race(fs, "", 10); rate < 25<<20 {
+			t.Errorf("while every sync took %v, bulk work wrote %.0f bytes a second", spell, rate)
+		}
+		d.fixed = usual
+		if syncs, _ := race(fs, "", 20); syncs[len(syncs)*95/100] > 5*time.Millisecond {
+			t.Errorf("afterwards, a twentieth of the log's syncs took %v", syncs[len(syncs)*95/100])
+		}
+	})
+}
+
 func TestTheFailureOfAPieceIsReportedByTheWritersOwnSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &device{FS: vfs.NewMem(), bytesPerSecond: 1 << 30, failNextSync: syscall.ENOSPC}
