@@ -8,6 +8,7 @@
 //   - bufferpool keeps in memory the pages in which keys are looked up.
 //   - room shares out the free space, and waits for it when there is none.
 //   - diskturns has bulk writes and deletions take turns, so that the log's syncs wait behind little.
+//   - spares keeps files that are no longer needed, for new ones to overwrite.
 //
 // Only the log is synced before an answer. The state is flushed later, always with its applied index, and the log is
 // kept until then.

@@ -52,6 +52,11 @@ type Budget struct {
 	full, reclaiming atomic.Bool
 	// lastsUntil is how far the log can get on the space that the last check found. A small disk can fill before the next.
 	lastsUntil atomic.Int64
+	spareBytes atomic.Int64 // see statedb.Policy
+
+	// These belong to Check.
+	logHead   uint32        // at the last check, or zero
+	busyUntil time.Duration // see reviewSpares
 
 	mu sync.Mutex
 	// stateBytes is the largest size that the state has had when a copy was to be kept aside. The state will grow back
@@ -111,6 +116,7 @@ func (s *Budget) Check() (logBytes int64) {
 	if err != nil {
 		s.latest.Store(nil)
 		s.full.Store(false)
+		s.spareBytes.Store(0)
 		return cfg.LogBytes
 	}
 	if s.Tight() {
@@ -136,7 +142,26 @@ func (s *Budget) Check() (logBytes int64) {
 	s.reclaiming.Store(full || plenty < 0 && s.reclaiming.Load())
 	cfg.Store.Log.KeepSpares(plenty > cfg.LogBytes)
 	cfg.Store.Log.MakeSpares(now.RoomFor(datadir.Growing) > 0)
+	s.reviewSpares(plenty)
 	return min(cfg.LogBytes, s.logBytesGiven(now, plenty))
+}
+
+// reviewSpares decides how much the state may keep of the files that it has deleted, given the room for Keeping.
+//
+// The state deletes after each flush, and so in bursts. A flush follows each sixteenth of the log's budget, and gives
+// up about four times as much, or more after a long merge. A node that is not busy keeps nothing, since it has no syncs to protect, and its
+// operator expects to get back the space of what has been deleted.
+func (s *Budget) reviewSpares(roomBytes int64) {
+	const logShare, roomShare = 2, 16
+	const busyFor = 20 * time.Second // after the log has filled a segment
+	now, head := s.cfg.Runtime.Now(), s.cfg.Store.Log.Head()
+	if s.logHead != 0 && head != s.logHead {
+		s.busyUntil = now + busyFor
+	}
+	if s.logHead = head; now >= s.busyUntil {
+		roomBytes = 0
+	}
+	s.spareBytes.Store(max(0, min(s.cfg.LogBytes/logShare, roomBytes/roomShare)))
 }
 
 // logBytesGiven returns how large the disk lets the log be, if it may take so much more room.
@@ -157,7 +182,7 @@ func (s *Budget) UtmostLogBytes() int64 {
 func (s *Budget) Policy() statedb.Policy {
 	t := &s.cfg
 	p := statedb.Policy{
-		QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(),
+		QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), SpareBytes: s.spareBytes.Load(),
 		TreeBytes: t.TreeBytes, JournalBytes: t.JournalBytes, MergeBytes: t.MergeBytes,
 	}
 	now := s.latest.Load()

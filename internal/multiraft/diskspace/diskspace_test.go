@@ -18,6 +18,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -88,16 +89,16 @@ func measuredBudget(t *testing.T, total, free uint64) (*Budget, *measuredFS) {
 
 func measuredBudgetIn(t *testing.T, w *world.World, total, free uint64) (*Budget, *measuredFS) {
 	fs := &measuredFS{FS: vfs.NewMem(), DiskUsage: vfs.DiskUsage{TotalBytes: total, AvailBytes: free}}
-	logger := slog.New(slog.DiscardHandler)
+	logger, runtime := slog.New(slog.DiscardHandler), w.Spawn(0)
 	store, err := datadir.Open(datadir.Config{
-		FS: fs, Dir: "/data", Marks: datadir.MachineMarks(t.TempDir()), Runtime: w.Spawn(0),
+		FS: fs, Dir: "/data", Marks: datadir.MachineMarks(t.TempDir()), Runtime: runtime,
 		Observer: observe.Nobody{}, Logger: logger, SegmentBytes: 4 << 10,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	return New(Config{Store: store, Logger: logger, UnsavedBytes: func() int64 { return 0 }}), fs
+	return New(Config{Store: store, Runtime: runtime, Logger: logger, UnsavedBytes: func() int64 { return 0 }}), fs
 }
 
 func TestADiskIsFullWhileItsJournalCanStillBeCompacted(t *testing.T) {
@@ -404,4 +405,37 @@ func TestNeededSnapshotsLeaveRoomForTheEndsOfHolds(t *testing.T) {
 			t.Errorf("with a reserve of %d MiB, %d bytes must leave %d MiB", c.space.Reserve/mib, c.bytes, got/mib)
 		}
 	}
+}
+
+func TestOnlyABusyNodeWithRoomKeepsSpares(t *testing.T) {
+	w := world.New(1, nil)
+	b, fs := measuredBudgetIn(t, w, 64<<30, 32<<30)
+	b.cfg.LogBytes = 1 << 30
+	log := b.cfg.Store.Log
+	if err := log.Start(func(uint64) {}); err != nil {
+		t.Fatal(err)
+	}
+	r := log.NewRange(2, 1, raftlog.EntryID{}, raftlog.Normal)
+	r.Term = 1
+	fillSegments := func() {
+		for range 3 {
+			next := raftlog.NewEntry(raftlog.EntryID{Index: r.Last().Index + 1, Term: 1}, false, make([]byte, 4<<10))
+			r.Append([]*pb.Entry{next}, raftlog.WaiterFunc(func() {}))
+		}
+		w.Run(time.Second)
+	}
+	expect := func(when string, want int64) {
+		t.Helper()
+		if b.Check(); b.Policy().SpareBytes != want {
+			t.Errorf("%s, a node keeps %d bytes of spares, and should keep %d", when, b.Policy().SpareBytes, want)
+		}
+	}
+	expect("at its start", 0)
+	fillSegments()
+	expect("while it is busy", 512<<20)
+	w.Run(time.Minute)
+	expect("once it has been idle", 0)
+	fillSegments()
+	fs.AvailBytes = 2 << 30
+	expect("with only its reserves free", 0)
 }

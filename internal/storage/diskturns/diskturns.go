@@ -11,7 +11,9 @@ package diskturns
 
 import (
 	"cmp"
+	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +72,33 @@ func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 		return nil, err
 	}
 	return &bulkFile{File: f, fs: fs}, nil
+}
+
+// ReuseForWrite implements vfs.FS. A file that has another name too is somebody's copy, and is not overwritten.
+func (fs *FS) ReuseForWrite(oldName, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if hasOtherNames(oldName) {
+		if err := fs.FS.Remove(oldName); err != nil {
+			return nil, err
+		}
+		return fs.Create(name, category)
+	}
+	f, err := fs.FS.ReuseForWrite(oldName, name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &bulkFile{File: f, fs: fs}, nil
+}
+
+func hasOtherNames(name string) bool {
+	var info syscall.Stat_t
+	return syscall.Stat(name, &info) == nil && info.Nlink > 1
+}
+
+// Truncate implements spares.Truncater. It frees blocks, as a deletion does, and so takes a turn.
+func (fs *FS) Truncate(name string, bytes int64) error {
+	fs.turn <- struct{}{}
+	defer func() { <-fs.turn }()
+	return os.Truncate(name, bytes)
 }
 
 // OpenReadWrite implements vfs.FS.

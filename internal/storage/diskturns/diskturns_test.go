@@ -3,6 +3,7 @@ package diskturns
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -140,6 +141,17 @@ func TestBulkWorkGoesOnWhileEverySyncIsSlow(t *testing.T) {
 			t.Errorf("afterwards, a twentieth of the log's syncs took %v", syncs[len(syncs)*95/100])
 		}
 	})
+}
+
+func TestAFileWithAnotherNameIsNotOverwritten(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(0, errors.Join(os.WriteFile("spare", []byte("old"), 0o600), os.Link("spare", "copy")))
+	f := must(New(vfs.Default).ReuseForWrite("spare", "run", vfs.WriteCategoryUnspecified))
+	must(0, errors.Join(second(f.Write([]byte("new"))), f.Close()))
+	run, copied := string(must(os.ReadFile("run"))), string(must(os.ReadFile("copy")))
+	if names := must(os.ReadDir(".")); run != "new" || copied != "old" || len(names) != 2 {
+		t.Errorf("the run has %q and the copy %q, among %v", run, copied, names)
+	}
 }
 
 func TestTheFailureOfAPieceIsReportedByTheWritersOwnSync(t *testing.T) {

@@ -30,7 +30,11 @@ var spareBlocks = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bl
 // Create begins a file for what a Writer has, and will be given.
 func (f *Folder) Create(w *Writer) (*File, error) {
 	number := f.number.Add(1)
-	file, err := f.fs.Create(f.path(number), vfs.WriteCategoryUnspecified)
+	var expectedBytes int64
+	if w != nil {
+		expectedBytes = w.ExpectedBytes
+	}
+	file, err := f.spares.Create(f.path(number), expectedBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/storage/bufferpool"
+	"github.com/larchkv/larch/internal/storage/spares"
 	"github.com/larchkv/larch/internal/sys/pread"
 )
 
@@ -52,6 +53,7 @@ type Folder struct {
 	round   atomic.Uint64
 
 	stacks stackCaches
+	spares *spares.Shelf
 
 	mu             sync.Mutex
 	maxDescriptors int
@@ -90,6 +92,7 @@ func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) 
 // SalvageFolder is OpenFolder for a folder that has lost files. It checks none, and deletes none.
 func SalvageFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
 	f := &Folder{fs: fs, dir: dir, pool: limits.Pool, recycler: limits.Recycler, maxDescriptors: limits.Files}
+	f.spares = spares.NewShelf(fs)
 	runs := map[uint64]*Run{}
 	if f.indexes.limit = limits.Bytes; f.pool == nil {
 		f.pool = bufferpool.New(0)
@@ -258,8 +261,11 @@ func (f *Folder) discard(r *Run) {
 	f.discarded = append(f.discarded, r)
 }
 
-// Sweep deletes the files that have no references left.
-func (f *Folder) Sweep() (err error) {
+// KeepSpares says how many bytes of deleted runs' files may be kept, for new runs to overwrite. At first none may.
+func (f *Folder) KeepSpares(bytes int64) { f.spares.SetLimit(bytes) }
+
+// Sweep deletes the runs that have no references left, and those of their files that are not kept as spares.
+func (f *Folder) Sweep() error {
 	f.mu.Lock()
 	discarded := f.discarded
 	f.discarded = nil
@@ -279,11 +285,9 @@ func (f *Folder) Sweep() (err error) {
 	closeTables(closing)
 	for _, r := range discarded {
 		f.bytes.Add(-r.Bytes)
-		if failure := f.fs.Remove(r.name()); !errors.Is(failure, fs.ErrNotExist) {
-			err = errors.Join(err, failure)
-		}
+		f.spares.Add(r.name(), r.Bytes) // only once it is marked as deleted: see Run.read
 	}
-	return err
+	return f.spares.Sweep()
 }
 
 // Close closes the open files, and gives back the folder's part of the buffer pool.

@@ -261,9 +261,15 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 		r.folder.prefetch(d, offset, int64(len(p)))
 		return ErrWouldWait
 	}
-	if errors.Is(err, io.EOF) {
+	// Once a run is deleted another may overwrite its file, so the read ends as if it had found the file closed.
+	switch isDeleted := r.deleted.Load(); {
+	case isDeleted && wait:
+		return ErrDeleted
+	case isDeleted:
+		return ErrWouldWait
+	case errors.Is(err, io.EOF):
 		return r.damaged("is too short")
-	} else if err != nil {
+	case err != nil:
 		return ReadError(r.name(), err)
 	}
 	return nil

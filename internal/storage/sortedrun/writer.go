@@ -30,6 +30,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Writer struct {
 	// Archive, if it is set before the first pair, gives the run larger pages, and marks it: see Run.MarkArchive.
 	Archive bool
+	// ExpectedBytes, if it is set before the run's file is created, lets that overwrite a spare of about this size.
+	ExpectedBytes int64
 
 	summary Summary
 	filter  Filter

@@ -140,7 +140,7 @@ func (r *Range) newMerge(t Tree, n int) *merge {
 		filePairs = 1 + in.pairs*fileBytes/in.bytes
 	}
 	m.output = newOutput(t, m.whole, filePairs)
-	m.fileBytes, m.mostPairs = fileBytes, in.pairs
+	m.fileBytes, m.mostPairs, m.mostBytes = fileBytes, in.pairs, in.bytes
 	if t == IDs && in.bytes > r.store.longMergeBytes() { // nearly all of which are too old for anybody to ask about
 		m.makeArchive()
 	}

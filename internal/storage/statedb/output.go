@@ -27,6 +27,7 @@ type output struct {
 	fileBytes int64   // at which a file ends and the next begins, or zero
 	files     []layer // those that have ended
 	mostPairs int64   // of all its files together, or zero if that is not known
+	mostBytes int64   // likewise, and roughly
 
 	// These begin again with each file.
 	added     int
@@ -147,6 +148,7 @@ func (o *output) spill(folder *sortedrun.Folder) (err error) {
 		err = o.claim.Spend(o.writer.Drainable())
 	}
 	if err == nil && o.file == nil {
+		o.writer.ExpectedBytes = min(o.fileBytes, o.mostBytes-sum(o.files).bytes)
 		o.file, err = folder.Create(o.writer)
 	}
 	if err == nil {

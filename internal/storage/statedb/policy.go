@@ -35,6 +35,8 @@ type Policy struct {
 	Scarce bool
 	// Exhausted says that any is. Nothing more will be deleted until there is more room.
 	Exhausted bool
+	// SpareBytes of the files of deleted runs may be kept for new ones to overwrite, and as many of deleted segments.
+	SpareBytes int64
 	// TreeBytes is the size in the journal at which a tree's runs go to a file, whatever memory there is.
 	TreeBytes int64
 	// JournalBytes, unless it is zero, replaces the journal's share of memory. Tests have too little data to fill that.
@@ -400,6 +402,9 @@ func (s *Store) Bytes() int64 {
 // It also gives the indexes their present share of memory.
 func (s *Store) Sweep() error {
 	s.folder.SetIndexLimit(s.indexBudget())
+	spareBytes := s.policy.Load().SpareBytes
+	s.folder.KeepSpares(spareBytes)
+	s.segments.spares.SetLimit(spareBytes)
 	return errors.Join(s.folder.Sweep(), s.segments.sweep())
 }
 

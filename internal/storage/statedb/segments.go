@@ -3,7 +3,6 @@ package statedb
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/base/buffers"
+	"github.com/larchkv/larch/internal/storage/spares"
 )
 
 // SegmentSuffix ends the name of a segment's file, which lies in the store's own folder.
@@ -47,8 +47,9 @@ func (s *segment) append(data []byte) {
 
 // segments is all those of a store.
 type segments struct {
-	fs  vfs.FS
-	dir string
+	fs     vfs.FS
+	dir    string
+	spares *spares.Shelf
 	// flushBytes of unwritten saves are worth a flush.
 	flushBytes int64
 
@@ -122,7 +123,7 @@ func (g *segments) claimFlush() (due bool) {
 
 // writeOut makes every save durable that has been added so far. After a failure it may be tried again.
 // Calls must not overlap.
-func (g *segments) writeOut(through vfs.FS) error {
+func (g *segments) writeOut(through yieldingFS) error {
 	g.mu.Lock()
 	first := len(g.all)
 	for first > 0 && g.all[first-1].unwritten != nil {
@@ -151,11 +152,12 @@ func (g *segments) writeOut(through vfs.FS) error {
 }
 
 // write makes a segment's file afresh, and syncs it.
-func (g *segments) write(through vfs.FS, s *segment) error {
-	file, err := through.Create(g.path(s.number), vfs.WriteCategoryUnspecified)
+func (g *segments) write(through yieldingFS, s *segment) error {
+	file, err := g.spares.Create(g.path(s.number), s.bytes)
 	if err != nil {
-		return err
+		return pauseIfFull(err)
 	}
+	file = through.yielding(file, nil)
 	for i := 0; i < len(s.unwritten) && err == nil; i++ {
 		chunk := buffers.Clone(s.unwritten[i]) // a vfs.File may change what it writes
 		_, err = file.Write(chunk)
@@ -198,8 +200,8 @@ func (g *segments) overdue(limitBytes, leastSegmentBytes int64) uint64 {
 	return 0
 }
 
-// sweep deletes the files that have no references left.
-func (g *segments) sweep() (err error) {
+// sweep deletes the segments that have no references left, and those of their files that are not kept as spares.
+func (g *segments) sweep() error {
 	var unused []*segment
 	g.mu.Lock()
 	g.all = slices.DeleteFunc(g.all, func(s *segment) (isUnused bool) {
@@ -211,11 +213,9 @@ func (g *segments) sweep() (err error) {
 	g.mu.Unlock()
 	for _, s := range unused {
 		g.fileBytes.Add(-s.bytes)
-		if failure := g.fs.Remove(g.path(s.number)); !errors.Is(failure, fs.ErrNotExist) {
-			err = errors.Join(err, failure)
-		}
+		g.spares.Add(g.path(s.number), s.bytes)
 	}
-	return err
+	return g.spares.Sweep()
 }
 
 // deleteStrays deletes the files of the segments that a store which is being opened has not found in its journal.

@@ -45,6 +45,7 @@ import (
 	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
+	"github.com/larchkv/larch/internal/storage/spares"
 )
 
 // Config is what Open needs.
@@ -129,6 +130,7 @@ func Open(cfg Config) (*Store, error) {
 	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
 	options := newOptions(cfg, yieldingFS{cfg.FS, s})
 	s.segments.fs, s.segments.dir, s.segments.flushBytes = cfg.FS, cfg.Dir, int64(options.MemTableSize/2)
+	s.segments.spares = spares.NewShelf(cfg.FS)
 	events := options.EventListener
 	events.FlushBegin, events.FlushEnd = s.flushes.begin, s.flushes.end
 	events.CompactionBegin = func(pebble.CompactionInfo) { s.pebbleClaim.begin(s.claimForPebble) }

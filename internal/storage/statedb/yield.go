@@ -55,7 +55,13 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.
 	if err := create(); err != nil {
 		return nil, pauseIfFull(err)
 	}
-	return &yieldingFile{File: f, flushes: &fs.store.flushes, compaction: claim, sliceEnds: time.Now().Add(timeSlice)}, nil
+	return fs.yielding(f, claim), nil
+}
+
+// yielding wraps a new file of a flush, or of the compaction that has that claim.
+func (fs yieldingFS) yielding(f vfs.File, compaction *room.Claim) vfs.File {
+	sliceEnds := time.Now().Add(timeSlice)
+	return &yieldingFile{File: f, flushes: &fs.store.flushes, compaction: compaction, sliceEnds: sliceEnds}
 }
 
 func (fs yieldingFS) OpenDir(name string) (vfs.File, error) {

@@ -170,6 +170,17 @@ func (f *FS) ReuseForWrite(oldname, newname string, _ vfs.DiskWriteCategory) (vf
 	return f.Open(newname)
 }
 
+// Truncate implements spares.Truncater.
+func (f *FS) Truncate(name string, bytes int64) error {
+	return f.inDir(Write, name, func(dir *inode, base string) error {
+		if dir.entries[base] == nil {
+			return fs.ErrNotExist
+		}
+		dir.entries[base].truncate(int(bytes))
+		return nil
+	})
+}
+
 // MkdirAll implements vfs.FS.
 func (f *FS) MkdirAll(name string, _ os.FileMode) error {
 	f.mu.Lock()

@@ -54,6 +54,14 @@ func (n *inode) write(p []byte, at int) {
 	}
 }
 
+// truncate shortens a file. The platter keeps the old length until the next sync.
+func (n *inode) truncate(size int) {
+	n.data = n.data[:size]
+	for i, e := range n.dirty {
+		n.dirty[i] = extent{min(e.start, size), min(e.end, size)}
+	}
+}
+
 func grown(b []byte, size int) []byte { return append(b, make([]byte, max(0, size-len(b)))...) }
 
 func (n *inode) change(r rename) {
@@ -72,6 +80,7 @@ func (n *inode) sync() {
 	for _, e := range n.dirty {
 		n.persist(e)
 	}
+	n.durable = n.durable[:min(len(n.durable), len(n.data))]
 	for _, r := range n.renames {
 		r.apply(n.durableEntries)
 	}
