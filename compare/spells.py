@@ -72,8 +72,9 @@ def summarize(trial: dict, seconds: list[dict[str, str]], samples: list[Sample],
           f"{trial['writes']['p99_ms']} ms; the usual second's {statistics.median(p99s):.1f}; "
           f"{sum(p99 > GOAL_MS for p99 in p99s)} seconds of {len(p99s)} and {len(syncs)} syncs over {GOAL_MS} ms")
     print(f"  a cart and replica: {cost['server_cores'] / carts * 1e6:.1f} µs, "
-          f"{cost['written_bytes_per_cart']:.0f} bytes by the report and {rates['written_sectors'] * 512 / carts:.0f} "
-          f"by the device; mean sync {cost['nodes']['log_sync_mean_ms']:.2f} ms")
+          f"{cost.get('written_bytes_per_cart', 0):.0f} bytes by the report and "
+          f"{rates['written_sectors'] * 512 / carts:.0f} by the device; "
+          f"mean sync {cost['nodes']['log_sync_mean_ms']:.2f} ms")
     print(f"  {describe(rates)}")
     for second in sorted(sorted(range(len(p99s)), key=p99s.__getitem__)[-5:]):
         if p99s[second] > GOAL_MS:

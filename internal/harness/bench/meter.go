@@ -15,10 +15,9 @@ import (
 
 // Usage is what one server process has used since it started.
 type Usage struct {
-	CPU          time.Duration
-	MemoryBytes  int64   // resident now
-	WrittenBytes float64 // to the disk, or zero if that is not known
-	PeakBytes    int64   // the most ever resident, or zero if that is not known
+	CPU         time.Duration
+	MemoryBytes int64 // resident now
+	PeakBytes   int64 // the most ever resident, or zero if that is not known
 }
 
 // Meter reads the usage of the servers that it can reach, each under a lasting name.
@@ -28,7 +27,7 @@ type Meter func(context.Context) map[string]Usage
 type Metrics struct {
 	// These count up from its start.
 	CachedLookups, StoreLookups, DiskReads float64
-	Syncs, SyncSeconds                     float64
+	Syncs, SyncSeconds, WrittenBytes       float64
 
 	Holds, OpenCarts, Replicas                      float64
 	StateBytes, LogBytes, BudgetBytes, MachineBytes float64
@@ -106,9 +105,8 @@ func processUsage(pid int) (Usage, error) {
 	}
 	status, err := p.NewStatus()
 	ticks := int(stat.UTime+stat.STime) + stat.CUTime + stat.CSTime // its own, and its reaped children's
-	io, _ := p.IO()                                                 // not every kernel counts it
 	return Usage{
-		CPU: time.Duration(ticks) * clockTick, WrittenBytes: float64(io.WriteBytes),
+		CPU:         time.Duration(ticks) * clockTick,
 		MemoryBytes: int64(status.VmRSS), PeakBytes: int64(status.VmHWM),
 	}, err
 }
@@ -120,7 +118,6 @@ const meterPeriod = 5 * time.Second
 type reading struct {
 	at, ownCPU, cpu time.Duration
 	servers         int
-	written         float64
 	memory          int64   // of the largest server, at that moment
 	nodes           Metrics // counts are summed over the nodes, and so are holds
 	hasNodes        bool
@@ -201,7 +198,6 @@ func (m *metering) addUsage(all map[string]Usage) {
 	for name, u := range all {
 		if before, ok := m.usage[name]; ok {
 			m.last.cpu += growth(before.CPU, u.CPU)
-			m.last.written += growth(before.WrittenBytes, u.WrittenBytes)
 		}
 		m.usage[name] = u
 		m.last.memory = max(m.last.memory, u.MemoryBytes)
@@ -217,6 +213,7 @@ func (m *metering) addMetrics(all map[string]Metrics) {
 			sum.CachedLookups += growth(before.CachedLookups, now.CachedLookups)
 			sum.StoreLookups += growth(before.StoreLookups, now.StoreLookups)
 			sum.DiskReads += growth(before.DiskReads, now.DiskReads)
+			sum.WrittenBytes += growth(before.WrittenBytes, now.WrittenBytes)
 			sum.Syncs += growth(before.Syncs, now.Syncs)
 			sum.SyncSeconds += growth(before.SyncSeconds, now.SyncSeconds)
 		}
@@ -235,7 +232,7 @@ func (r reading) since(first reading) Cost {
 	c := Cost{
 		Servers: r.servers, ServerCores: float64(r.cpu-first.cpu) / elapsed,
 		PeakMemoryBytes: r.memory, GeneratorCores: float64(r.ownCPU-first.ownCPU) / elapsed,
-		WrittenBytesPerSecond: (r.written - first.written) / elapsed * float64(time.Second),
+		WrittenBytesPerSecond: (r.nodes.WrittenBytes - first.nodes.WrittenBytes) / elapsed * float64(time.Second),
 	}
 	if now, then := r.nodes, first.nodes; r.hasNodes {
 		missed := now.StoreLookups - then.StoreLookups

@@ -75,6 +75,7 @@ func (g gauges) host(out scrape) {
 	out.counter("lookups_total", lookups, "outcome", "store", h.PageReads)
 
 	out.total("disk_reads_total", "Reads of the store that the page cache could not serve, those of compactions included.", h.DiskReads)
+	out.total("disk_written_bytes_total", "Bytes written to the files of the data folder.", g.node.disk.WrittenBytes())
 
 	const served = "Commands that reached this node as their range's leader."
 	out.counter("commands_total", served, "kind", "read", h.Reads)

@@ -58,6 +58,7 @@ type node struct {
 	runtime  *sched.System
 	metrics  *metrics
 	core     *core.Core
+	disk     *diskturns.FS
 	limits   limits
 	budget   *budget.Budget
 	problems problem.Watch
@@ -182,9 +183,10 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 	if err := datadir.MakePrivate(cfg.Dir); err != nil {
 		return err
 	}
+	n.disk = diskturns.New(n.failpoints.disk(cfg.disk()))
 	n.core, err = core.Open(core.Config{
 		Config: datadir.Config{
-			FS: diskturns.New(n.failpoints.disk(cfg.disk())), Dir: cfg.Dir,
+			FS: n.disk, Dir: cfg.Dir,
 			Addr: cfg.Advertise, Marks: datadir.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: memoryBudget(cfg.Host.MemoryBytes).forStore(), BufferPool: cfg.BufferPool, SegmentBytes: cfg.SegmentBytes,

@@ -50,6 +50,8 @@ type FS struct {
 	turn       chan struct{}
 	pieceBytes atomic.Int64 // changes only in a turn
 
+	writtenBytes atomic.Uint64
+
 	// The log's writer sets these, and a turn may raise the second.
 	logSyncedAt  atomic.Int64 // since began, or zero
 	quickestSync atomic.Int64 // lately, or zero
@@ -64,6 +66,10 @@ func New(fs vfs.FS) *FS {
 
 // Unwrap implements vfs.FS.
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }
+
+// WrittenBytes counts what has been written to files. The kernel's own count for the process can be ten times too high,
+// since it takes each write to the log for one of the whole folio that caches it.
+func (fs *FS) WrittenBytes() uint64 { return fs.writtenBytes.Load() }
 
 // Create implements vfs.FS.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -168,6 +174,7 @@ func (f *bulkFile) Write(p []byte) (written int, err error) {
 		var n int
 		n, err = f.File.Write(p[:min(len(p), minPieceBytes)])
 		p, written, f.unsynced = p[n:], written+n, f.unsynced+int64(n)
+		f.fs.writtenBytes.Add(uint64(n))
 		if err == nil && f.unsynced >= f.fs.pieceBytes.Load() {
 			_ = f.SyncData() // the writer learns of a failure at its own sync, as it would have without this one
 		}
@@ -198,6 +205,14 @@ func (f *bulkFile) sync(sync func() error) error {
 type logFile struct {
 	vfs.File
 	fs *FS
+}
+
+// WriteAt also counts the earlier part of the first block, which the disk is given again.
+func (f logFile) WriteAt(p []byte, offset int64) (int, error) {
+	const blockBytes = 4 << 10
+	n, err := f.File.WriteAt(p, offset)
+	f.fs.writtenBytes.Add(uint64(offset%blockBytes) + uint64(n))
+	return n, err
 }
 
 func (f logFile) SyncData() error {

@@ -154,6 +154,15 @@ func TestAFileWithAnotherNameIsNotOverwritten(t *testing.T) {
 	}
 }
 
+func TestWrittenBytesAreThoseThatTheDiskIsGiven(t *testing.T) {
+	fs := New(vfs.NewMem())
+	must(must(fs.Create("run", vfs.WriteCategoryUnspecified)).Write(make([]byte, 1<<20)))
+	must(must(fs.OpenReadWrite("log", vfs.WriteCategoryUnspecified)).WriteAt(make([]byte, 96), 8<<10-96))
+	if got := fs.WrittenBytes(); got != 1<<20+4<<10 {
+		t.Errorf("a run of 1 MiB and the end of one block of the log count as %d bytes", got)
+	}
+}
+
 func TestTheFailureOfAPieceIsReportedByTheWritersOwnSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &device{FS: vfs.NewMem(), bytesPerSecond: 1 << 30, failNextSync: syscall.ENOSPC}

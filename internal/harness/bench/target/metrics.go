@@ -104,7 +104,8 @@ func pickMetrics(families map[string]*dto.MetricFamily) bench.Metrics {
 	m := bench.Metrics{
 		CachedLookups: sum("larch_lookups_total", "cached"), StoreLookups: sum("larch_lookups_total", "store"),
 		DiskReads: sum("larch_disk_reads_total", ""), Holds: sum("larch_holds", ""),
-		OpenCarts: sum("larch_carts_open", ""), Replicas: sum("larch_replicas", ""),
+		WrittenBytes: sum("larch_disk_written_bytes_total", ""),
+		OpenCarts:    sum("larch_carts_open", ""), Replicas: sum("larch_replicas", ""),
 		StateBytes: sum("larch_state_bytes", ""), LogBytes: sum("larch_log_bytes", ""),
 		BudgetBytes: sum("larch_memory_budget_bytes", ""), MachineBytes: sum("larch_machine_memory_bytes", ""),
 	}
