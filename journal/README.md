@@ -166,6 +166,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A node refuses only while it has other work, and a busy range returns to its fast path](refusing-without-idling.md) | We steered two queues with one limit, by a wait that refusing does not shorten. |
 | [Chores take what callers leave of a node](chores.md) | We took an import for the cause of a stall that came from the export before it. |
 | [Bulk writes take turns at the disk](stalls.md) | We believed that starting each write-back early kept the log's syncs short. Nothing waited for it. |
+| [New files overwrite deleted ones, since the log waited behind their discards](bytes-and-syncs.md) | We set out to cut 7.4 KB a cart. The disk got a third of that, and it was the deleting that hurt. |
 | [An overloaded node takes only what its followers can apply](admitting-carts.md) | Short turns for followers looked like a gain of a quarter, and were a loan. |
 | [An overloaded node refuses at its ports, keeps its batches large, and gives followers longer turns](refusing-at-the-door.md) | We had taken fewer calls to leave the followers time. Small batches cost as much, and freed next to nothing. |
 | [A node works off the arrears of a pause, and its neighbours allow for it](a-pause-is-no-overload.md) | We had guessed that admission could be mended alone. Elections handed it surges. |

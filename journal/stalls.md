@@ -80,7 +80,7 @@ This kernel keeps dirty pages for 600 s. The short trials had followed a build, 
 The generator now syncs its ledger every second.
 
 **The nodes' own bulk work costs up to 6 ms, as the turns intend.** Three nodes each take a turn of 3 ms. Every 17 s all three delete about 850 MB each, at the same time, presumably
-after a flush of the state. For those two seconds the device is 80% busy, against 37 to 46%, and takes a fifth fewer syncs. Reusing the files of runs would spare it the discards, and is untried.
+after a flush of the state. For those two seconds the device is 80% busy, against 37 to 46%, and takes a fifth fewer syncs. Reusing the files of runs would spare it the discards, and [was done later](bytes-and-syncs.md).
 
 ## Wrong guesses
 

@@ -703,6 +703,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [A node that was elected while it replayed the endings of carts kept those ranges (open)](replaying-leader-keeps-its-ranges.md)
 - [A restore straight after `larch init` is sometimes refused (open)](restore-after-init-is-refused.md)
 - [A hold's expiry reached the feed up to 50 s late, behind a longer hold on its key](short-hold-expiry-waits-for-longer-hold.md)
+- [A spell of slow syncs starved the flushes, until all writes stopped](slow-syncs-starve-flushes.md)
 - [`verify` left most cores idle, and an export at the peak outlasted the history](verify-leaves-cores-idle.md)
 - [A node that replayed the endings of long carts took twice its memory](replayed-endings-overrun-memory.md)
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)

@@ -1,0 +1,23 @@
+# A spell of slow syncs starved the flushes, until all writes stopped
+
+**How it showed.** While other programs wrote gigabytes to its disk, a node's syncs took 100 to 600 ms for ten seconds. Its writes waited up to 9.6 s, and callers gave up 79,000 commands.
+
+**Found by.** A trace of every use of the disk, in a run that was meant to count [the bytes of a cart](../bytes-and-syncs.md).
+
+**Cause.** A [turn](../stalls.md) that took too long made the next piece smaller, whatever it had waited for. So pieces fell to 256 KiB, each of which still waited as long.
+The allowance for a turn did follow the log's syncs, but by one part in 256 at each, and a slow disk has few. With syncs of 30 ms, flushes and merges together wrote 4 MB a second, where the shop needs 60.
+By reading, the state's memtables then filled, and every save waited for a flush.
+
+**Fix.** A turn that was slower than 25 MiB a second has waited for something other than its piece. Its time then counts as the cost of any sync, until the log has a quicker one.
+A piece doubles while it takes under half of its allowance.
+
+**Test.** `TestBulkWorkGoesOnWhileEverySyncIsSlow`. We also had three nodes take 7,000 carts a second, in a build that added 30 ms to every sync for 25 s. This is one run of each:
+
+| | The worst five seconds' p99 of writes | Attempts refused | Commands given up |
+|---|--:|--:|--:|
+| Before | 4,882 ms | 87,544 | 12,552 |
+| After | 135 ms | 0 | 0 |
+
+**Cost.** On a disk that really writes less than 25 MiB a second, pieces grow until the log has a quick sync, and the log may wait for 4 MiB.
+
+**What is left.** A piece has 4 MiB at most, and there is one turn at a time. So if every sync takes over about 60 ms for long, a node at the shop's peak still falls behind.
