@@ -3,6 +3,7 @@ package diskturns
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -121,6 +122,44 @@ func TestTheLogWaitsForOnePieceAndBulkWorkGetsTheRest(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestBulkWorkGoesOnWhileEverySyncIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const usual, spell = 200 * time.Microsecond, 30 * time.Millisecond
+		d := &device{FS: vfs.NewMem(), fixed: usual, bytesPerSecond: 200 << 20}
+		fs := New(d)
+		race(fs, "", 5)
+		d.fixed = spell
+		// A turn and a sync of the log alternate, so the largest pieces would give 50 MiB a second.
+		if _, rate := race(fs, "", 10); rate < 25<<20 {
+			t.Errorf("while every sync took %v, bulk work wrote %.0f bytes a second", spell, rate)
+		}
+		d.fixed = usual
+		if syncs, _ := race(fs, "", 20); syncs[len(syncs)*95/100] > 5*time.Millisecond {
+			t.Errorf("afterwards, a twentieth of the log's syncs took %v", syncs[len(syncs)*95/100])
+		}
+	})
+}
+
+func TestAFileWithAnotherNameIsNotOverwritten(t *testing.T) {
+	t.Chdir(t.TempDir())
+	must(0, errors.Join(os.WriteFile("spare", []byte("old"), 0o600), os.Link("spare", "copy")))
+	f := must(New(vfs.Default).ReuseForWrite("spare", "run", vfs.WriteCategoryUnspecified))
+	must(0, errors.Join(second(f.Write([]byte("new"))), f.Close()))
+	run, copied := string(must(os.ReadFile("run"))), string(must(os.ReadFile("copy")))
+	if names := must(os.ReadDir(".")); run != "new" || copied != "old" || len(names) != 2 {
+		t.Errorf("the run has %q and the copy %q, among %v", run, copied, names)
+	}
+}
+
+func TestWrittenBytesAreThoseThatTheDiskIsGiven(t *testing.T) {
+	fs := New(vfs.NewMem())
+	must(must(fs.Create("run", vfs.WriteCategoryUnspecified)).Write(make([]byte, 1<<20)))
+	must(must(fs.OpenReadWrite("log", vfs.WriteCategoryUnspecified)).WriteAt(make([]byte, 96), 8<<10-96))
+	if got := fs.WrittenBytes(); got != 1<<20+4<<10 {
+		t.Errorf("a run of 1 MiB and the end of one block of the log count as %d bytes", got)
 	}
 }
 
