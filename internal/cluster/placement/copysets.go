@@ -15,14 +15,18 @@ const neighbours = 8
 const leastQuota = 4
 
 // A node that arrives alone is filled from this many donors, so that none misses what it gives.
-// For that, it and its partners may have a few more neighbours than usual.
-const donors, extraNeighbours = 8, 4
+// For that, it and its partners may have a few more neighbours and sets than usual.
+const donors, extraNeighbours, extraSets = 8, 4, 2
+
+// A node that leaves has up to this many heirs in each of its sets, as far as the others have room for more neighbours.
+// An heir must take in its part beside its own work, so the part decides how long a rebuild takes.
+const heirs = 3
 
 // Copysets returns a fleet's copysets, mended for its present nodes and rules. Each is spread over as many regions and
 // zones as can be, and every node in service is in a few. Ranges that are to stay in one region have sets of their own.
 //
 // A change costs a move of every range in the set, so there are as few as
-// possible: a node that leaves is replaced in its sets, one that arrives gets
+// possible: a node that leaves is replaced in its sets by a few heirs, one that arrives gets
 // twins of others' sets or takes places from those that have too many, and sets
 // that are right stay as they are.
 func Copysets(f *directory.Fleet) []Copyset { return NewLayout(f).Sets }
@@ -100,7 +104,7 @@ func newDraft(f *directory.Fleet, nodes []directory.Node) *draft {
 
 // adopt keeps what it can of each old set, and fills the gaps.
 func (d *draft) adopt(old []Copyset) {
-	var partial []Copyset
+	var partial, bereft []Copyset // the latter have lost just one node
 	for _, was := range old {
 		var set Copyset
 		for _, id := range was {
@@ -113,12 +117,34 @@ func (d *draft) adopt(old []Copyset) {
 		} else if len(set) > 0 {
 			partial = append(partial, set)
 		}
+		if len(was) == d.size && len(set) == d.size-1 && len(set) > 0 {
+			bereft = append(bereft, set)
+		}
 	}
 	for _, set := range partial {
 		// Ranges on a set that lost a node need only one move if some set has the rest of it.
 		if d.shared(set) == 0 {
 			d.complete(set, nil)
 		}
+	}
+	for range heirs - 1 {
+		for _, rest := range bereft {
+			d.addHeir(rest)
+		}
+	}
+}
+
+// addHeir gives the rest of a set one more node to which its ranges can go by a single copy, if there is room for that.
+func (d *draft) addHeir(rest Copyset) {
+	if d.shared(rest) >= heirs || !d.complete(rest, nil) {
+		return
+	}
+	added := d.sets[len(d.sets)-1]
+	isCrowded := func(id keyspace.NodeID) bool {
+		return len(d.of[id]) > d.quota+extraSets || d.neighbours(id) > d.mostNeighbours()
+	}
+	if slices.ContainsFunc(*added, isCrowded) {
+		d.remove(added)
 	}
 }
 
@@ -264,7 +290,7 @@ func (d *draft) takePlace(id keyspace.NodeID) bool {
 // prune drops the sets that a shrinking cluster has left over.
 func (d *draft) prune() (changed bool) {
 	for _, set := range slices.Clone(d.sets) {
-		isNeededBy := func(id keyspace.NodeID) bool { return len(d.of[id]) <= d.quota+2 || d.isWishedFor(*set, id) }
+		isNeededBy := func(id keyspace.NodeID) bool { return len(d.of[id]) <= d.quota+extraSets || d.isWishedFor(*set, id) }
 		if !slices.ContainsFunc(*set, isNeededBy) {
 			d.remove(set)
 			changed = true

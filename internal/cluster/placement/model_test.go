@@ -308,6 +308,33 @@ func TestNodesComeAndGoWithFewCopies(t *testing.T) {
 	}
 }
 
+// A rebuild lasts as long as its busiest receiver takes, and what that has too much must then be copied again.
+func TestADeadNodesReplicasGoToManyHeirs(t *testing.T) {
+	const zone, share = 8, 200
+	for dead := keyspace.NodeID(1); dead <= 3; dead++ {
+		m := newModel(fleetOf(3, zone, zone, zone), zone*share, stocked)
+		m.settle(t)
+		m.publish(altered(m.fleet, dead, func(n *directory.Node) { n.Gone = true }))
+		before := m.weigh()
+		m.loads, m.copies = m.weigh(), 0
+		for _, r := range m.ranges {
+			if v := m.view(r.leader, m.loads); !v.Settled(&r.Range) {
+				m.move(r, v.Destination(&r.Range))
+			}
+		}
+		lost := before[dead].Held[Count]
+		for id, load := range m.loads {
+			if taken := load.Held[Count] - before[id].Held[Count]; taken > 0.3*lost {
+				t.Errorf("n%d took %v of n%d's %v replicas", id, taken, dead, lost)
+			}
+		}
+		repairs := m.copies
+		if _, later := m.settle(t); float64(repairs) != lost || float64(later) > lost/2 {
+			t.Errorf("n%d's %v replicas took %d copies, and balancing %d more", dead, lost, repairs, later)
+		}
+	}
+}
+
 func TestBalanceComesToRestAroundHotKeys(t *testing.T) {
 	for _, c := range []struct {
 		zone, ranges int
