@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -39,6 +40,7 @@ import (
 // Node is what the services need of the node that they run on.
 type Node struct {
 	Core       *core.Core
+	Cores      int       // that it may use
 	Resp, HTTP string    // its other addresses
 	Version    string    // of its binary
 	Began      time.Time // the process
@@ -57,6 +59,7 @@ type Node struct {
 func Register(server grpc.ServiceRegistrar, n Node) {
 	adminpb.RegisterAdminServer(server, service{
 		Node: n, images: new(openImages), transfers: new(transfers), listing: new(sync.Mutex), process: rand.Uint64() | 1,
+		auditing: semaphore.NewWeighted(auditPagesPerCore * int64(n.Cores)),
 	})
 	adminpb.RegisterMembershipServer(server, membership{core: n.Core})
 }
@@ -71,6 +74,8 @@ type service struct {
 	transfers *transfers
 	// listing lets one call at a time decode all of the directory's ranges.
 	listing *sync.Mutex
+	// auditing has a place for each page of an audit of carts that may be under way.
+	auditing *semaphore.Weighted
 	// process tells this opening of the folder from any other, and from a copy that shares its cluster and node.
 	process uint64
 }

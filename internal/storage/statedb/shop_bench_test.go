@@ -256,6 +256,19 @@ func BenchmarkSnapshot(b *testing.B) {
 	}
 }
 
+// BenchmarkChecksum is what a follower does for larch verify, on a range that has only rows.
+func BenchmarkChecksum(b *testing.B) {
+	s, meta := newBenchStore(b), statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, nil)}
+	s.load(&aisle{}, meta)
+	for b.Loop() {
+		view := s.Range(meta.Range.ID).View(&meta)
+		_, err := view.Checksum(func() {})
+		check(b, err)
+		view.Close()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*rowsPerRange), "ns/row")
+}
+
 // benchStore is a Store, and what its saves and merges have taken.
 type benchStore struct {
 	*statedb.Store
