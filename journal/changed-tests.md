@@ -830,3 +830,4 @@ It found none of them looser.
 - Cases were added to the tests of chores, of the packages' links, of the follower and of a node's problems.
 - Six tests are no longer expected to fail: in `tight_test.go`, `failover_test.go`, `limit_test.go` and `receipts_test.go`, and the scenarios `power-cut-with-bad-page` and `crashed-learner-is-replaced`. The one in `limit_test.go` has lost its control without pauses, and the last its write during the repair.
 - In `TestCallsThatKeepExpiringUnreadAreAnOverloadAndOneBurstOfThemIsNot`, the calls now [come from a backlog](bugs/hasty-client-overloads-idle-nodes.md), as its name says. That review did not see this change.
+- `TestASilentTransferGivesWayToAnOfferThatIsRefused` expected one offer of the same keys to end a silent transfer at once, which [was the bug](bugs/refused-offer-drops-snapshots.md). It now expects that of offers that go on for 6 s from the sender's death, which is as soon after it as before. That review did not see this change.

@@ -24,7 +24,7 @@ The merge of the halves, 8 s after their split, took 68 ms.
 ## Resuming
 
 The first design released a silent transfer's reservation, and made it again when the sender returned. But a state is captured only after its reservation, and we could not show
-that an older one is safe after all that may happen to the replica in between. So the reservation is kept, and gives way as soon as any other offer is refused.
+that an older one is safe after all that may happen to the replica in between. So the reservation is kept, and gives way [soon after any other offer is refused](bugs/refused-offer-drops-snapshots.md).
 
 It is kept for as long as the transfer had been getting on, from 4 s to 2 minutes. So a small range behaves as before, and waiting at most doubles the loss.
 We first counted from the offer to the last message, and a sender that only said "still preparing" earned patience by that. A test of the old limit found it.

@@ -6,13 +6,15 @@
 
 **Cause.** Any refused offer ended every transfer that had been silent for 4 s. But when the receiver's own link was broken, all its senders are silent, and an offer often arrives before they resume.
 
-**Fix.** A silent transfer gives way at once only to an offer of its own keys. Any other refusal shows only that the receiver can be reached again, so the sender has 4 s from then in which to be heard.
+**Fix.** A refusal shows only that the receiver can be reached again, so a silent sender has 4 s from then in which to be heard.
 
 We did not simply leave other transfers alone: a dead sender could then hold all 32 places, or the disk's room, for two minutes.
 
-**Cost.** The places and the room of a dead sender's long transfers are freed up to 4 s later.
+**The first fix had an exception:** a silent transfer gave way at once to an offer of its own keys. Six runs were then sent 264 to 327 MiB, and the last discarded 50 MiB within a second of one healing.
+A build that logged each failed transfer showed why, in two runs of four. Transfers that had lasted 13 s were ended by that exception, as the link came back.
+A leader goes on with a snapshot after it has passed the range on, and the new leader offers one too, which is refused again and again. So an offer of the same keys proves no death, and the exception is gone.
+Four runs were then sent 272 to 286 MiB. The rest is [by design](../large-snapshots.md#resuming): a transfer that is younger than the cut is given up, which loses less time than the cut took.
 
-**What remains.** Six later runs were sent 264, 264, 283, 291, 297 and 327 MiB. In the last, the node discarded 50 MiB within a second of one healing. That was not traced.
-By reading, a transfer that had lasted less than the cut is given up, and so is one whose range has a new leader.
+**Cost.** The keys, the places and the room of a dead sender's long transfers are freed 4 s after the first refusal, and 5 s after its death at the soonest. That was 4 s after its death.
 
-**Test.** `TestASilentTransferOutlastsOffersForOtherKeysOnlyForAWhile`.
+**Test.** `TestASilentTransferOutlastsOffersOnlyForAWhile`.

@@ -11,7 +11,7 @@ var _ = register([]bug{
 		{"multiraft/snapshot/receiver.go", "patience(in.lasted)", "transferTimeout"},
 	}},
 	{name: "silent-transfer-shuts-out-others", unit: "multiraft/snapshot", edits: []edit{
-		{"multiraft/snapshot/receiver.go", "other.dropSilent(in.offered)", ""},
+		{"multiraft/snapshot/receiver.go", "other.worker.Do(other.dropSilent)", "_ = other"},
 	}},
 	{name: "window-ignores-its-queue", unit: "multiraft/snapshot", edits: []edit{
 		{"multiraft/snapshot/window.go", "bytes = -bytes / 2", ""},

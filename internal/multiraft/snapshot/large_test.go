@@ -112,9 +112,8 @@ func TestALongTransferIsGivenUpInTheEnd(t *testing.T) {
 }
 
 // Its sender may be dead, and the range may need the member.
-func TestASilentTransferGivesWayToAnOfferThatIsRefused(t *testing.T) {
-	f := cutAfterAWhile(t)
-	f.Run(transferTimeout + time.Second)
+// passOnlyOffers has the receiver refuse an offer of a range in each second, and hear nothing else.
+func (f *fixture) passOnlyOffers(id keyspace.RangeID, lasts time.Duration) {
 	f.refusal = new(Failed)
 	f.copies = func(k kind) int {
 		if k == offer {
@@ -122,35 +121,34 @@ func TestASilentTransferGivesWayToAnOfferThatIsRefused(t *testing.T) {
 		}
 		return 0
 	}
-	f.send()
-	if f.Run(time.Second); f.count("cancel") != 1 {
+	offered := keyspace.Initial(id, f.meta.Range.Members)
+	for range lasts / time.Second {
+		f.from.Send(Transfer{Range: offered, To: offered.Members[1], Done: func(Outcome) {}})
+		f.Run(time.Second)
+	}
+}
+
+// The sender has died, and the range's next leader offers a snapshot of its own.
+func TestASilentTransferGivesWayToAnOfferThatIsRefused(t *testing.T) {
+	f := cutAfterAWhile(t)
+	if f.passOnlyOffers(keyspace.FirstRange, transferTimeout+2*time.Second); f.count("cancel") != 1 {
 		t.Errorf("the silent transfer has kept its reservation: %q", f.events)
 	}
 	f.finish()
 }
 
-// After the receiver's own link was broken, another range's offer may arrive before the sender has been heard again.
-func TestASilentTransferOutlastsOffersForOtherKeysOnlyForAWhile(t *testing.T) {
-	for silentFor, wantCancelled := range map[time.Duration]int{time.Second: 0, transferTimeout + 2*time.Second: 1} {
-		f := cutAfterAWhile(t)
-		f.Run(transferTimeout + time.Second)
-		f.refusal = new(Failed)
-		f.copies = func(k kind) int {
-			if k == offer {
-				return 1
+// After the receiver's own link was broken, another offer may arrive before the sender has been heard again.
+func TestASilentTransferOutlastsOffersOnlyForAWhile(t *testing.T) {
+	for _, offered := range []keyspace.RangeID{keyspace.DirectoryRange, keyspace.FirstRange} {
+		for silentFor, wantCancelled := range map[time.Duration]int{time.Second: 0, transferTimeout + 2*time.Second: 1} {
+			f := cutAfterAWhile(t)
+			f.Run(transferTimeout + time.Second)
+			if f.passOnlyOffers(offered, silentFor); f.count("cancel") != wantCancelled {
+				t.Fatalf("after refusals of r%d for %v: %q", offered, silentFor, f.events)
 			}
-			return 0
-		}
-		other := keyspace.Initial(keyspace.DirectoryRange, f.meta.Range.Members)
-		for range silentFor / time.Second {
-			f.from.Send(Transfer{Range: other, To: other.Members[1], Done: func(Outcome) {}})
-			f.Run(time.Second)
-		}
-		if f.count("cancel") != wantCancelled {
-			t.Fatalf("after refusals for %v: %q", silentFor, f.events)
-		}
-		if f.copies = func(kind) int { return 1 }; wantCancelled == 0 {
-			f.arrivesWhole()
+			if f.copies = func(kind) int { return 1 }; wantCancelled == 0 {
+				f.arrivesWhole()
+			}
 		}
 	}
 }

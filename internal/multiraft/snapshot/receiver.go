@@ -89,7 +89,7 @@ func (r *receiver) handleOffer(in *incoming, body *wire.Reader) {
 	if in.reservation == nil {
 		for i := range r.service.receivers { // the sender will offer again
 			other := &r.service.receivers[i]
-			other.worker.Do(func() { other.dropSilent(in.offered) })
+			other.worker.Do(other.dropSilent)
 		}
 		r.finish(in, outcome)
 		return
@@ -133,32 +133,25 @@ func (r *receiver) watch(in *incoming) {
 }
 
 // dropSilent ends the transfers whose senders may be dead, since they hold keys, room and places that others need.
-// It is called with the range of an offer that has been refused, which is nil if that could not be read.
+// It is called whenever an offer has been refused.
 //
-// A silent transfer gives way at once to an offer of its own keys. Any other offer may only be the first to arrive
-// after this node's own link was broken, so the sender has a transferTimeout from then in which to be heard.
-func (r *receiver) dropSilent(refused *keyspace.Descriptor) {
+// That offer may only be the first to arrive after this node's own link was broken, even if it is for the same keys: a
+// range's old leader and its new one both send. So a silent sender has a transferTimeout from then to be heard.
+func (r *receiver) dropSilent() {
 	now := r.cfg.Runtime.Now()
 	for _, id := range slices.Sorted(maps.Keys(r.active)) {
 		in := r.active[id]
 		silence := r.silence(in)
-		if in.reservation == nil || silence <= transferTimeout {
+		if in.reservation == nil || silence <= longestPause {
 			continue
 		}
 		if in.contestedAt <= now-silence {
 			in.contestedAt = now
 		}
-		if in.holdsKeysOf(refused) || now > in.contestedAt+transferTimeout {
+		if now > in.contestedAt+transferTimeout {
 			r.finish(in, Failed)
 		}
 	}
-}
-
-func (in *incoming) holdsKeysOf(d *keyspace.Descriptor) bool {
-	if d == nil || d.IsDirectory() != in.offered.IsDirectory() {
-		return false
-	}
-	return d.ID == in.offered.ID || d.Overlaps(in.offered.Span)
 }
 
 // goOn has the next chunk staged in its turn, if it has arrived.

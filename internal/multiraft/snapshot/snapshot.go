@@ -55,8 +55,10 @@ const (
 	// maxTransfers bounds what a node sends to another, and what it receives. A sender queues more; a receiver refuses them.
 	maxTransfers = 32
 	resendPeriod = 500 * time.Millisecond
+	// longestPause is the longest that a sender with a working link says nothing of a transfer.
+	longestPause = 2 * resendPeriod
 	// transferTimeout is how long either end waits for a message from the other, about any transfer: one may be queued
-	// behind the rest. After that the transfer is silent, and may have to give way: see receiver.dropSilent.
+	// behind the rest. A transfer that has lasted longer waits longer, but may have to give way: see receiver.dropSilent.
 	transferTimeout = 4 * time.Second
 	// maxPatience bounds the time for which a silent transfer keeps its files on both disks.
 	maxPatience = 2 * time.Minute
