@@ -226,6 +226,26 @@ func TestATurnCarriesManyChunks(t *testing.T) {
 	}
 }
 
+// A rebuild has so many transfers at once that each has only one chunk in flight.
+func TestManyTransfersShareTheWaitsOfTheirWorkers(t *testing.T) {
+	f := newLargeFixture(t, 1<<30)
+	sending, receiving := 0, 0
+	f.from.cfg.Runtime = crowded{f.from.cfg.Runtime, f, &sending}
+	for i := range f.to.receivers {
+		r := &f.to.receivers[i]
+		r.cfg.Runtime = crowded{r.cfg.Runtime, f, &receiving}
+	}
+	for range maxTransfers {
+		f.send()
+	}
+	if f.finish(); f.count("installed") != maxTransfers {
+		t.Fatalf("got %q", f.events)
+	}
+	if waits := max(sending, receiving); waits > f.chunks/8 || min(sending, receiving) < f.chunks/32 {
+		t.Errorf("for %d chunks the sender made way %d times, and the receiver %d", f.chunks, sending, receiving)
+	}
+}
+
 // crowded is a Runtime on which yielding takes 5 ms.
 type crowded struct {
 	sched.Runtime

@@ -18,6 +18,7 @@ type receiver struct {
 	cfg     Config
 	service *Service
 	worker  *sched.Queue
+	stint   stint
 	active  map[uint64]*incoming
 	// heardAt has the time of each node's last chunk.
 	heardAt map[keyspace.NodeID]time.Duration
@@ -172,7 +173,7 @@ func (r *receiver) goOn(in *incoming) {
 	r.cfg.Chores.Await(chore, chores.Cost{}, func() {
 		r.worker.Do(func() {
 			if in.awaitsTurn = false; in.reservation != nil {
-				r.cfg.inOneTurn(chore, stage)
+				r.stint.inOneTurn(&r.cfg, chore, stage)
 				r.goOn(in)
 			}
 		})

@@ -28,6 +28,7 @@ type Transfer struct {
 type sender struct {
 	cfg    Config
 	worker *sched.Queue
+	stint  stint
 	lines  []*line // of the nodes that have transfers
 	active map[uint64]*outgoing
 }
@@ -254,7 +255,7 @@ func (s *sender) goOn(o *outgoing) {
 	s.cfg.Chores.Await(chore, chores.Cost{}, s.whileActive(o, func() {
 		o.awaitsTurn = false
 		var err error
-		s.cfg.inOneTurn(chore, func() (c handled) {
+		s.stint.inOneTurn(&s.cfg, chore, func() (c handled) {
 			c.isOfFile = o.view.IsCopying()
 			c.bytes, err = s.sendChunk(o)
 			c.isFollowed = err == nil && o.maySend()

@@ -90,16 +90,26 @@ type handled struct {
 	isFollowed bool // by another that is ready
 }
 
+// stint is the work that one worker has done since it last made way for others, on whichever transfers.
+type stint struct {
+	worked time.Duration
+	chunks int
+}
+
 // inOneTurn handles the chunks of a turn that has come, and charges for them.
 //
-// A turn begins by making way for all other work, which on a busy node takes milliseconds. A chunk of pairs takes about
-// as long, but a chunk of a file takes a tenth of that. So a turn has as many as fill a chore's piece.
+// Making way for all other work takes milliseconds on a busy node. A chunk of pairs takes about as long, but a chunk of
+// a file takes a tenth of that. So the worker makes way only once it has done a chore's piece. That may take many turns,
+// since each of many transfers has only one chunk in flight.
 // A file's chunk is not charged by the clock, since nearly all of its time is a wait for the disk.
-func (cfg *Config) inOneTurn(k chores.Kind, handle func() handled) {
+func (s *stint) inOneTurn(cfg *Config, k chores.Kind, handle func() handled) {
 	const pieceTime, maxChunks, fileByteTime = time.Millisecond, 16, time.Nanosecond
+	if s.worked >= pieceTime || s.chunks >= maxChunks {
+		cfg.Runtime.Yield()
+		*s = stint{}
+	}
 	var cost chores.Cost
-	cfg.Runtime.Yield()
-	for range maxChunks {
+	for s.chunks < maxChunks && s.worked+cost.Time < pieceTime {
 		began := cfg.Runtime.Now()
 		c := handle()
 		if cost.Bytes += c.bytes; c.isOfFile {
@@ -107,10 +117,11 @@ func (cfg *Config) inOneTurn(k chores.Kind, handle func() handled) {
 		} else {
 			cost.Time += cfg.Runtime.Now() - began
 		}
-		if !c.isFollowed || cost.Time >= pieceTime {
+		if s.chunks++; !c.isFollowed {
 			break
 		}
 	}
+	s.worked += cost.Time
 	cfg.Chores.Charge(k, cost)
 }
 
