@@ -106,8 +106,27 @@ func gain(w Weight, times float64, gap, unit, friction Weight) (sum float64) {
 }
 
 // moveGain is the gain of a move for each copy that it takes, or zero if it is uncalled for.
-func (b *Balancer) moveGain(w Weight, parties []Party) float64 {
+//
+// A copy costs its nodes much, and for long. So only a new piece of a hot range is copied while a repair needs any of
+// those nodes, or for the sake of rates that are in doubt.
+func (b *Balancer) moveGain(w Weight, parties []Party, isScattering bool) float64 {
+	isRepairing := func(p Party) bool { return p.IsRepairing }
 	leading := b.leadingGain(w, parties)
+	switch whole := b.copyGain(w, leading, parties); {
+	case isScattering:
+		return whole
+	case b.Nodes[b.Self].IsRepairing || slices.ContainsFunc(parties, isRepairing):
+		return 0
+	case b.DoubtsRates:
+		w[Rate] = 0
+		return min(whole, b.copyGain(w, leading, parties))
+	default:
+		return whole
+	}
+}
+
+// copyGain is moveGain if nothing holds the move back, given the gain of the leadership that goes with it.
+func (b *Balancer) copyGain(w Weight, leading float64, parties []Party) float64 {
 	var gap Weight
 	copies, busiest := 0.0, 0.0
 	for _, p := range parties {
@@ -174,7 +193,9 @@ func (b *Balancer) calledFor(parties []Party) (needed bool) {
 }
 
 // WorthMoving reports whether a range should move between these nodes.
-func (b *Balancer) WorthMoving(w Weight, parties []Party) bool { return b.moveGain(w, parties) > 0 }
+func (b *Balancer) WorthMoving(w Weight, parties []Party, isScattering bool) bool {
+	return b.moveGain(w, parties, isScattering) > 0
+}
 
 // Surplus counts the replicas for which this node should look for homes beyond its neighbours.
 func (v *View) Surplus() int {
@@ -228,7 +249,7 @@ func (b *Balancer) bestSet(r *Range, oneCopy bool) (best Copyset) {
 		if slices.ContainsFunc(parties, func(p Party) bool { return p.Takes && (b.refuses(p.Node) || b.pressed(p.Node)) }) {
 			continue
 		}
-		if g := b.moveGain(r.Weight, parties); g > bestGain && (!oneCopy || len(parties) == 2) {
+		if g := b.moveGain(r.Weight, parties, r.IsScattering); g > bestGain && (!oneCopy || len(parties) == 2) {
 			best, bestGain = set, g
 		}
 	}

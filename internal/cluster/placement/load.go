@@ -53,6 +53,8 @@ type Load struct {
 	// Shares tell its followers how busy their replicas are, which only a leader can see.
 	Shares []Share
 	Ability
+	// IsRepairing says that it is sending or receiving ranges that are in danger. A node of format 11 never says so.
+	IsRepairing bool
 }
 
 // Ability is how much a node can lead. A node of format 10 says nothing of it, and so has the zero Ability.
@@ -100,7 +102,11 @@ func (l Load) Append(b []byte) []byte {
 		b = wire.Uint(wire.Uint(b, s.Follower), uint64(s.Rate+0.5))
 	}
 	// A load is the last thing in its message, and nodes of format 10 stop reading here.
-	return wire.Uint(wire.Uint(b, uint64(l.Capacity*capacityScale+0.5)), l.Strain)
+	b = wire.Uint(wire.Uint(b, uint64(l.Capacity*capacityScale+0.5)), l.Strain)
+	if l.IsRepairing { // those of format 11 stop here
+		b = wire.Bool(b, true)
+	}
+	return b
 }
 
 // ParseLoad decodes the load of a heartbeat, and reports whether there is one.
@@ -119,5 +125,6 @@ func ReadLoad(r *wire.Reader) Load {
 	if r.More() {
 		l.Capacity, l.Strain = float64(r.Uint())/capacityScale, Strain(r.Uint())
 	}
+	l.IsRepairing = r.More() && r.Bool()
 	return l
 }

@@ -177,7 +177,7 @@ func (m *model) tend(v *View, led []*modelRange) {
 			}
 			fruitless = 0
 		} else if to := b.Move(&r.Range); to != nil {
-			if b.WorthMoving(r.Weight, v.parties(nil, &r.Range, to, m.load)) {
+			if b.WorthMoving(r.Weight, v.parties(nil, &r.Range, to, m.load), false) {
 				m.move(r, to)
 			}
 			m.eager[v.Self], fruitless = 10, 0

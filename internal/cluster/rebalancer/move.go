@@ -112,7 +112,7 @@ func (m *move) worthwhile(b *placement.Balancer) bool {
 	for _, p := range m.parties {
 		parties = append(parties, placement.Party{Node: p.node, Takes: p.role == take, Leads: p.leads, Load: p.load})
 	}
-	return b.WorthMoving(m.weight, parties)
+	return b.WorthMoving(m.weight, parties, m.scatters)
 }
 
 func (v *mover) offer(m *move) {

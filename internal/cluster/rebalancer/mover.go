@@ -111,6 +111,7 @@ func (v *mover) scatter(led []*ledRange) {
 
 // planMove reports whether w had better be on another copyset, and plans its move if so.
 func (v *mover) planMove(w *ledRange) bool {
+	w.IsScattering = v.now() < w.scatterUntil
 	to := v.balancer.Move(&w.Range)
 	if to != nil {
 		m := v.newMove(w, to)
@@ -199,6 +200,11 @@ func (v *mover) fitsBudget(m *move) bool {
 		}
 	}
 	return sending == 0 || sending+m.cost() <= sendBudgetBytes
+}
+
+// isRepairing reports whether a range that is in danger is being copied from here.
+func (v *mover) isRepairing() bool {
+	return slices.ContainsFunc(v.moves, func(m *move) bool { return m.endangered && m.copies > 0 && m.agreed })
 }
 
 func (v *mover) begin(m *move) {

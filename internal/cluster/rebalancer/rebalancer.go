@@ -211,7 +211,7 @@ func (s *Rebalancer) quiet(now host.Stats) bool {
 		s.receiver.current.Ability == s.cfg.Governor.Outcome().Ability &&
 		now.Replicas == then.Replicas && now.Leaders == then.Leaders && now.Reads+now.Writes < then.Reads+then.Writes+few &&
 		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves)+len(s.leaderless.since) == 0 &&
-		!s.splitter.wanted && s.followsRules
+		!s.splitter.wanted && s.followsRules && !s.receiver.current.IsRepairing
 }
 
 // round looks at everything afresh, and starts what is needed, the most pressing first.

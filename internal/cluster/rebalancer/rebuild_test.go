@@ -3,11 +3,13 @@ package rebalancer_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 )
@@ -71,4 +73,42 @@ func TestANodeIsGivenNothingToLeadWhileItCatchesUpBySnapshot(t *testing.T) {
 		t.Errorf("it receives %d snapshots, and leads %d ranges", stats.SnapshotsIn, stats.Leaders)
 	}
 	f.within(5*time.Minute, f.even())
+}
+
+// Their neighbours then begin no copy for balance that needs them.
+func TestNodesSayThatTheyRepairForAsLongAsTheyDo(t *testing.T) {
+	f := newFleet(t, 4, 1, func(c *cluster.Config) {
+		c.Host.ChoreBytesPerSec, c.Host.SnapshotChunkBytes = 4<<10, 4<<10
+	})
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 4<<10)
+	for i := range 20 {
+		_, _ = random.Read(value) // which cannot fail
+		f.do(key(i), command.Command{Op: command.Set, Value: string(value)})
+	}
+	f.within(time.Minute, nil)
+	isRepairing := func(m *cluster.Machine) bool { // as far as any other node has heard
+		return m.Member() != nil && slices.ContainsFunc(f.Machines, func(other *cluster.Machine) bool {
+			if other == m || other.Member() == nil {
+				return false
+			}
+			load, _ := placement.ParseLoad(other.Member().Liveness.Get(m.ID).Load)
+			return load.IsRepairing
+		})
+	}
+	dead := f.Machine(f.RangeOf(key(0)).Members[2].Node)
+	dead.Kill()
+	var heir keyspace.Member
+	f.Require("a learner", time.Minute, func() bool {
+		members := f.RangeOf(key(0)).Members
+		heir = members[len(members)-1]
+		return heir.Learner
+	})
+	f.Run(2 * time.Second)
+	if leader, _ := f.Leader(f.RangeOf(key(0)).ID); !isRepairing(leader) || !isRepairing(f.Machine(heir.Node)) {
+		t.Error("the sender or the receiver says nothing of the repair")
+	}
+	f.Require("the repair", time.Minute, func() bool { return f.without(dead.ID)() == nil })
+	if f.Run(5 * time.Second); slices.ContainsFunc(f.Machines, isRepairing) {
+		t.Error("a node still says that it repairs")
+	}
 }

@@ -41,6 +41,8 @@ type receiver struct {
 	promises  map[keyspace.RangeID]promise // bounded by the budgets of the leaders that asked
 	arriving  []keyspace.RangeID           // the promises to take
 	budget    leadership.Budget
+
+	repairingUntil time.Duration
 }
 
 type promise struct {
@@ -79,7 +81,14 @@ func (r *receiver) weigh(replicas []host.Status, led []*ledRange) {
 	load.Shares = load.Shares[:min(len(load.Shares), maxShares)]
 	r.current, r.announced = load, false
 	r.recount(replicas)
+	if r.mover.isRepairing() {
+		r.noteRepair()
+	}
+	r.current.IsRepairing = r.now() < r.repairingUntil
 }
+
+// noteRepair keeps moves for balance away from the node, until it has had no part in a repair for calmTime.
+func (r *receiver) noteRepair() { r.repairingUntil = r.now() + calmTime }
 
 // followedRate adds up what the neighbours say of the ranges that they lead and this node follows.
 func (r *receiver) followedRate() (rate float64) {
@@ -108,7 +117,9 @@ func (r *receiver) recount(replicas []host.Status) {
 			p.role = lead
 		}
 		p.leads = p.leads && (p.role == take || p.role == shed && led)
-		r.promises[id] = p
+		if r.promises[id] = p; p.endangered {
+			r.noteRepair()
+		}
 		kept := p.role == take && held || p.role == shed && !held || p.role == lead && led || p.role == yield && !led
 		if kept || now > p.until {
 			delete(r.promises, id)
