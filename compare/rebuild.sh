@@ -3,7 +3,7 @@
 #
 #   compare/rebuild.sh LARCH FOLDER
 #
-# Each node is pinned to one core and told that it has two. During the trade it shares that core with a busy loop, as
+# Each node is pinned to one core and told that it has three. During the trade it shares that core with a busy loop, as
 # a VM does with its host's other guests. The generator has the other cores.
 # The folder should be in memory, or the nodes' one disk decides the time. Ports from 7400 up must be free.
 set -euo pipefail
@@ -19,7 +19,7 @@ port() { echo $((7400 + 10 * $1 + $2)); }
 for ((node = 0; node < NODES; node++)); do
 	taskset -c "${cores[node]}" "$larch" start --data "$folder/$node" --marks "$folder/marks" --zone "z$((node % 3))" \
 		--listen "127.0.0.1:$(port $node 0)" --resp "127.0.0.1:$(port $node 1)" --http "127.0.0.1:$(port $node 2)" \
-		--cores 2 --memory 1GiB --join $LARCH_ADDR --tune merge-after=0s >"$folder/$node.log" 2>&1 &
+		--cores 3 --memory 1GiB --join $LARCH_ADDR --tune merge-after=0s >"$folder/$node.log" 2>&1 &
 	victim_pid=$!
 done
 "$larch" init --timeout 1m --addr "$(seq -s, -f 127.0.0.1:%g 7400 10 "$(port $((NODES - 1)) 0)")" >/dev/null
@@ -33,13 +33,17 @@ for ((range = 0; range < ranges; range++)); do printf 'v%04d/\n' $range; done | 
 "${shop[@]}" --load-only &>/dev/null
 sleep 5
 fill() {
-	python3 -c '
-import os, sys
-first, step, count, ranges = map(int, sys.argv[1:])
-for i in range(first, count, step):
-    key = b"v%04d/%09d" % (i % ranges, i)
-    sys.stdout.buffer.write(b"*3\r\n$3\r\nSET\r\n$%d\r\n%s\r\n$8192\r\n%s\r\n" % (len(key), key, os.urandom(8192)))
-' "$1" "$NODES" $values $ranges | redis-cli -p "$(port "$1" 1)" --pipe >/dev/null 2>&1 || true # some may be refused
+	python3 - "$1" "$NODES" $values $ranges "$(port "$1" 1)" <<'END'
+import os, socket, sys
+first, step, count, ranges, port = map(int, sys.argv[1:])
+node = socket.create_connection(("127.0.0.1", port))
+replies, left = node.makefile("rb"), [b"v%04d/%09d" % (i // step % ranges, i) for i in range(first, count, step)]
+write = b"*3\r\n$3\r\nSET\r\n$15\r\n%s\r\n$8192\r\n%s\r\n"
+while left:
+    keys, left = left[:64], left[64:]
+    node.sendall(b"".join(write % (key, os.urandom(8192)) for key in keys))
+    left += [key for key in keys if not replies.readline().startswith(b"+")]
+END
 }
 fillers=()
 for ((node = 0; node < NODES; node++)); do
