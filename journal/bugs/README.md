@@ -792,6 +792,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [The delays of many merges added up](merges-add-up-to-late-holds.md)
 - [Two bad sectors stopped every range](unreadable-pages-stop-cluster.md)
 - [A refused offer threw away snapshots that were about to resume](refused-offer-drops-snapshots.md)
+- [`larch verify` moved leaderships and split ranges](verify-moves-and-splits-ranges.md)
 - [A brief network partition restarted a rebuild](brief-cuts-restart-rebuild.md)
 - [A follower in another region caught up slowly](distant-follower-catches-up-slowly.md)
 - [A transfer that was answered `STALE` was made afterwards](stale-cart-is-carried-out.md)
