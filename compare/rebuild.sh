@@ -68,7 +68,8 @@ for ((node = 0; node < NODES; node++)); do
 	taskset -c "${cores[node]}" bash -c 'while :; do :; done' &
 done
 sleep 8
-victim=$("$larch" status --json | jq --arg a "127.0.0.1:$(port $((NODES - 1)) 0)" '.nodes[] | select(.addr == $a) | .id')
+victim_address=127.0.0.1:$(port $((NODES - 1)) 0)
+victim=$("$larch" status --json | jq --arg addr "$victim_address" '.nodes[] | select(.addr == $addr) | .id')
 echo "after $SECONDS s the victim has $(du -sm "$folder/$((NODES - 1))/state" | cut -f1) MiB"
 { kill -KILL "$victim_pid" && wait "$victim_pid"; } 2>/dev/null || true
 sleep 4

@@ -290,7 +290,9 @@ func (d *draft) takePlace(id keyspace.NodeID) bool {
 // prune drops the sets that a shrinking cluster has left over.
 func (d *draft) prune() (changed bool) {
 	for _, set := range slices.Clone(d.sets) {
-		isNeededBy := func(id keyspace.NodeID) bool { return len(d.of[id]) <= d.quota+extraSets || d.isWishedFor(*set, id) }
+		isNeededBy := func(id keyspace.NodeID) bool {
+			return len(d.of[id]) <= d.quota+extraSets || d.isWishedFor(*set, id)
+		}
 		if !slices.ContainsFunc(*set, isNeededBy) {
 			d.remove(set)
 			changed = true

@@ -35,8 +35,8 @@ func (t *traffic) open() trafficTally {
 	return trafficTally{of: t, before: t.reads.Load() + t.writes.Load()}
 }
 
-// count leaves out the reads of an audit of carts. That has passed a range within seconds, so it is no reason to move or
-// split one, and nor should the node's chores give way to it.
+// count leaves out the reads of an audit of carts. That has passed a range within seconds, so it is no reason to move
+// or split one, and nor should the node's chores give way to it.
 func (t *trafficTally) count(c *command.Call, writes bool) {
 	if op := c.Commands[0].Op; op == command.CartList || op == command.CartPeek {
 		return

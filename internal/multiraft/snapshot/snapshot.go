@@ -58,7 +58,7 @@ const (
 	// longestPause is the longest that a sender with a working link says nothing of a transfer.
 	longestPause = 2 * resendPeriod
 	// transferTimeout is how long either end waits for a message from the other, about any transfer: one may be queued
-	// behind the rest. A transfer that has lasted longer waits longer, but may have to give way: see receiver.dropSilent.
+	// behind the rest. An older transfer waits longer, but may have to give way: see receiver.dropSilent.
 	transferTimeout = 4 * time.Second
 	// maxPatience bounds the time for which a silent transfer keeps its files on both disks.
 	maxPatience = 2 * time.Minute
@@ -99,8 +99,8 @@ type stint struct {
 // inOneTurn handles the chunks of a turn that has come, and charges for them.
 //
 // Making way for all other work takes milliseconds on a busy node. A chunk of pairs takes about as long, but a chunk of
-// a file takes a tenth of that. So the worker makes way only once it has done a chore's piece. That may take many turns,
-// since each of many transfers has only one chunk in flight.
+// a file takes a tenth of that. So the worker makes way only once it has done a chore's piece. That may take many
+// turns, since each of many transfers has only one chunk in flight.
 // A file's chunk is not charged by the clock, since nearly all of its time is a wait for the disk.
 func (s *stint) inOneTurn(cfg *Config, k chores.Kind, handle func() handled) {
 	const pieceTime, maxChunks, fileByteTime = time.Millisecond, 16, time.Nanosecond

@@ -87,7 +87,8 @@ func TestALeaderAuditsSeveralRangesAtOnceAndEachPageOnce(t *testing.T) {
 	} {
 		var calls atomic.Int64
 		serve := func(
-			_ context.Context, method string, request, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption,
+			_ context.Context, method string, request, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker,
+			_ ...grpc.CallOption,
 		) error {
 			page, isAudit := request.(*adminpb.CartAuditRequest)
 			if !isAudit {
