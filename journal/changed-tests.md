@@ -839,3 +839,4 @@ It found none of them looser.
 | `TestBriefPressureChangesNothing` | Lateness is brief for up to 35 s as before, and refusals for 2 s. | Likewise |
 | `TestAClientKeepsToTheLongestPeriodOfLate` | The longest is 12 ms, and not 3. | [Rounds keep to the links' beat](links-on-the-beat.md). |
 | The relay's tests | Their third node is a silent neighbour, where it was none. | [Only a neighbour's silence shows a dead link](bugs/crowded-link-passes-for-dead.md). |
+- `TestASilentTransferGivesWayToAnOfferThatIsRefused` expected one offer of the same keys to end a silent transfer at once, which [was the bug](bugs/refused-offer-drops-snapshots.md). It now expects that of offers that go on for 6 s from the sender's death, which is as soon after it as before. That review did not see this change.

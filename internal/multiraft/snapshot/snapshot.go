@@ -55,8 +55,10 @@ const (
 	// maxTransfers bounds what a node sends to another, and what it receives. A sender queues more; a receiver refuses them.
 	maxTransfers = 32
 	resendPeriod = 500 * time.Millisecond
+	// longestPause is the longest that a sender with a working link says nothing of a transfer.
+	longestPause = 2 * resendPeriod
 	// transferTimeout is how long either end waits for a message from the other, about any transfer: one may be queued
-	// behind the rest. After that the transfer is silent, and may have to give way: see receiver.dropSilent.
+	// behind the rest. An older transfer waits longer, but may have to give way: see receiver.dropSilent.
 	transferTimeout = 4 * time.Second
 	// maxPatience bounds the time for which a silent transfer keeps its files on both disks.
 	maxPatience = 2 * time.Minute
@@ -88,16 +90,26 @@ type handled struct {
 	isFollowed bool // by another that is ready
 }
 
+// stint is the work that one worker has done since it last made way for others, on whichever transfers.
+type stint struct {
+	worked time.Duration
+	chunks int
+}
+
 // inOneTurn handles the chunks of a turn that has come, and charges for them.
 //
-// A turn begins by making way for all other work, which on a busy node takes milliseconds. A chunk of pairs takes about
-// as long, but a chunk of a file takes a tenth of that. So a turn has as many as fill a chore's piece.
+// Making way for all other work takes milliseconds on a busy node. A chunk of pairs takes about as long, but a chunk of
+// a file takes a tenth of that. So the worker makes way only once it has done a chore's piece. That may take many
+// turns, since each of many transfers has only one chunk in flight.
 // A file's chunk is not charged by the clock, since nearly all of its time is a wait for the disk.
-func (cfg *Config) inOneTurn(k chores.Kind, handle func() handled) {
+func (s *stint) inOneTurn(cfg *Config, k chores.Kind, handle func() handled) {
 	const pieceTime, maxChunks, fileByteTime = time.Millisecond, 16, time.Nanosecond
+	if s.worked >= pieceTime || s.chunks >= maxChunks {
+		cfg.Runtime.Yield()
+		*s = stint{}
+	}
 	var cost chores.Cost
-	cfg.Runtime.Yield()
-	for range maxChunks {
+	for s.chunks < maxChunks && s.worked+cost.Time < pieceTime {
 		began := cfg.Runtime.Now()
 		c := handle()
 		if cost.Bytes += c.bytes; c.isOfFile {
@@ -105,10 +117,11 @@ func (cfg *Config) inOneTurn(k chores.Kind, handle func() handled) {
 		} else {
 			cost.Time += cfg.Runtime.Now() - began
 		}
-		if !c.isFollowed || cost.Time >= pieceTime {
+		if s.chunks++; !c.isFollowed {
 			break
 		}
 	}
+	s.worked += cost.Time
 	cfg.Chores.Charge(k, cost)
 }
 
