@@ -91,18 +91,30 @@ const (
 	// the main pool, whose tasks never block, has mainWatchPeriod.
 	watchPeriod, mainWatchPeriod = 2 * time.Millisecond, 10 * time.Millisecond
 	// longTaskYield is the longest that a task waits in Yield, and lowPriorityYield the longest that a worker
-	// waits between tasks in a pool whose work can wait.
+	// waits in a pool whose work can wait.
 	longTaskYield, lowPriorityYield = 500 * time.Microsecond, 3 * time.Millisecond
 )
 
+// takeTurns is how a worker makes way at the end of its time slice, unless its pool is of low priority.
+func takeTurns(*workerPool) { netpoll.Yield() }
+
+// giveWay is how it does so otherwise.
+func giveWay(p *workerPool) {
+	if netpoll.IsBusy() {
+		p.givingWay.Add(1)
+		defer p.givingWay.Add(-1)
+		netpoll.AwaitIdle(lowPriorityYield)
+	}
+}
+
 // Pool implements Runtime.
 func (s *System) Pool(name string, workers int) Pool {
-	return s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, watchPeriod, netpoll.Yield})
+	return s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, watchPeriod, takeTurns})
 }
 
 // MainPool implements Runtime.
 func (s *System) MainPool(name string, workers int) Pool {
-	p := s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, mainWatchPeriod, netpoll.Yield})
+	p := s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, mainWatchPeriod, takeTurns})
 	s.main.Store(p)
 	return p
 }
@@ -123,13 +135,12 @@ func (s *System) Join(t Task) {
 
 // LowPriorityPool implements Runtime.
 func (s *System) LowPriorityPool(name string, workers int) Pool {
-	yield := func() { netpoll.YieldWhileBusy(lowPriorityYield) }
-	return s.start(name, workers, poolPolicy{tasksPerWorker, 4 * lowPriorityYield, 4 * lowPriorityYield, yield})
+	return s.start(name, workers, poolPolicy{tasksPerWorker, 4 * lowPriorityYield, 4 * lowPriorityYield, giveWay})
 }
 
 // DiskPool implements Runtime.
 func (s *System) DiskPool(name string, workers int) Pool {
-	return s.start(name, workers, poolPolicy{lookupsPerWorker, stallAfter / 2, watchPeriod, netpoll.Yield})
+	return s.start(name, workers, poolPolicy{lookupsPerWorker, stallAfter / 2, watchPeriod, takeTurns})
 }
 
 // start sets a pool's workers going. Profiles label each with the name.
