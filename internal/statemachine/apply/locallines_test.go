@@ -145,3 +145,19 @@ func TestAMendThatIsFirstToMeetAnEmbeddedCartInDoubtStoresItsLines(t *testing.T)
 	n.expectOfCart("cart", command.Command{Op: command.CartRelease}, "0")
 	n.expect(n.request("k", counts), "100")
 }
+
+func TestALookaheadSeeksOnlyThoseOfACartsKeysThatAreInItsRange(t *testing.T) {
+	n := oneStore(t)
+	reserve := &command.Call{Request: n.request("cart", withLines(command.CartReserve, 1, "k", 1, "z", 1))}
+	countLookups := func() int {
+		var lookahead Lookahead
+		defer lookahead.Reset()
+		lookahead.Add(n.owner("cart"), reserve)
+		return lookahead.trees.Added()
+	}
+	withBoth := countLookups()
+	n.split("m")
+	if withOne := countLookups(); withOne != withBoth-1 {
+		t.Errorf("%d look-ups with both keys in the range, and %d with one", withBoth, withOne)
+	}
+}

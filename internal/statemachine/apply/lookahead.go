@@ -96,9 +96,7 @@ func (a *Lookahead) add(s *Shared, call *command.Call) {
 		a.addName(trees, statedb.Carts, statedb.CartName(a.name, key))
 		if first.Op.Grows() { // a new name is looked for among the finished carts
 			a.addName(trees, statedb.IDs, statedb.CartName(a.name, key))
-			for _, line := range first.FirstKeys() {
-				a.trees.Add(trees, statedb.Rows, wire.ViewBytes(line))
-			}
+			a.addLocalRows(s, first)
 		}
 	}
 	for i := range call.Commands {
@@ -108,6 +106,16 @@ func (a *Lookahead) add(s *Shared, call *command.Call) {
 	}
 	if call.Nonce != (command.Nonce{}) && s.mayHaveNonce(call) {
 		a.addName(trees, statedb.IDs, statedb.NonceName(a.name, key, call.Nonce.Sender, call.Nonce.Serial))
+	}
+}
+
+// addLocalRows is for the keys of a cart's command that lie in the range of its record. The others are left to the driver.
+func (a *Lookahead) addLocalRows(s *Shared, c *command.Command) {
+	d := s.current.Load()
+	for _, key := range c.FirstKeys() {
+		if d != nil && d.Contains(key) {
+			a.trees.Add(s.trees, statedb.Rows, wire.ViewBytes(key))
+		}
 	}
 }
 
