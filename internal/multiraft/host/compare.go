@@ -128,6 +128,7 @@ func (in *comparer) mayHold(w *replica.Work) bool {
 
 func (in *comparer) hold(w *replica.Work) {
 	a := in.applier
+	w.Gather()
 	in.held, in.heldWeight = append(in.held, heldWork{Work: w}), in.heldWeight+w.Weight
 	a.group.host.comparisons.heldBytes.Add(w.Weight)
 	a.awaitingSave.Add(int64(w.Last.Index + 1 - w.First))

@@ -56,6 +56,13 @@ func (w *Work) Load() ([]*pb.Entry, error) {
 	return w.span.Load()
 }
 
+// Gather is for a Work that will wait for seconds before it is loaded. See raftlog.Span.Gather.
+func (w *Work) Gather() {
+	if w.span != nil {
+		w.span.Gather()
+	}
+}
+
 // Prepared reports whether w is one entry that a leader made in a round. Once that has been applied, the host calls
 // Recycle in place of Replica.Applied, and tells the replica by AppliedUpTo in its next step.
 func (w *Work) Prepared() bool { return w.prepared != nil }

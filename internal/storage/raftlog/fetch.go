@@ -88,6 +88,8 @@ type Span struct {
 	terms  []EntryID   // as in the Range
 	slots  []slot      // of the first entries
 	cached []*pb.Entry // the rest
+	// gathered has the data of all the slots, which has yet to be checked, or is nil.
+	gathered []byte
 }
 
 // Span is like Entries, but touches none of their data.
@@ -149,16 +151,30 @@ func (s *Span) NeedsDisk() bool {
 	return slices.ContainsFunc(s.slots, func(at slot) bool { return !s.log.inMemory(at) })
 }
 
+// Gather copies the entries' data out of the ring of recent bytes, if that has all of it. It is for a span that will
+// be loaded only after the ring has moved on, when each entry would take a system call. Its Weight covers the copy.
+func (s *Span) Gather() {
+	if s.gathered == nil && len(s.slots) > 0 && s.log.inMemory(s.slots[0]) {
+		if data := make([]byte, dataBytes(s.slots)); s.log.recent.readAll(data, s.slots) {
+			s.gathered = data
+		}
+	}
+}
+
 // Load returns the entries with all their data. It may wait for the disk.
 func (s *Span) Load() ([]*pb.Entry, error) {
 	if len(s.slots) == 0 {
 		return s.cached, nil
 	}
-	held, rest := make([]HeldEntry, len(s.slots)), make([]byte, dataBytes(s.slots))
+	s.Gather()
+	held, rest, fill := make([]HeldEntry, len(s.slots)), s.gathered, slot.check
+	if rest == nil {
+		rest, fill = make([]byte, dataBytes(s.slots)), s.log.read
+	}
 	entries := make([]*pb.Entry, len(s.slots), len(s.slots)+len(s.cached))
 	for i, at := range s.slots {
 		id, data := s.id(s.first+uint64(i)), rest[:at.length():at.length()]
-		if err := s.log.read(data, at); err != nil {
+		if err := fill(at, data); err != nil {
 			return nil, fmt.Errorf("reading entry %d from the log: %w", id.Index, err)
 		}
 		entries[i], rest = held[i].Set(id, at.isChange(), data), rest[len(data):]
@@ -167,7 +183,7 @@ func (s *Span) Load() ([]*pb.Entry, error) {
 }
 
 // read fills data with an entry's.
-func (l *Log) read(data []byte, s slot) error {
+func (l *Log) read(s slot, data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
@@ -180,7 +196,12 @@ func (l *Log) read(data []byte, s slot) error {
 			return err
 		}
 	}
-	if crc32.Checksum(data, castagnoli) != s.sum {
+	return s.check(data)
+}
+
+// check returns an error unless data is the entry's.
+func (s slot) check(data []byte) error {
+	if len(data) > 0 && crc32.Checksum(data, castagnoli) != s.sum {
 		return fmt.Errorf("%w: it fails its checksum in segment %d", ErrDamaged, s.at.segment())
 	}
 	return nil

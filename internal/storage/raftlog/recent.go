@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // recent is a ring of the newest bytes that the log has written. It is the only memory in which the entries of a
@@ -58,15 +60,58 @@ func (c *recent) add(start position, data []byte, size int) {
 func (c *recent) read(data []byte, from position) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	offset, has := c.offsetOf(from)
+	if has {
+		c.copyOut(data, offset)
+	}
+	return has
+}
+
+// readAll fills data with that of some entries, end to end, and reports whether the ring had them all. The entries
+// of one range lie far apart, so it takes them in batches whose cache misses overlap. The writer waits for one at most.
+func (c *recent) readAll(data []byte, slots []slot) bool {
+	for batch := range slices.Chunk(slots, readTogether) {
+		if !c.readBatch(data, batch) {
+			return false
+		}
+		data = data[dataBytes(batch):]
+	}
+	return true
+}
+
+const readTogether, maxPrefetchBytes = 16, 512
+
+func (c *recent) readBatch(data []byte, slots []slot) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var offsets [readTogether]int
+	for i, s := range slots {
+		var has bool
+		if offsets[i], has = c.offsetOf(s.at); !has && s.length() > 0 {
+			return false
+		}
+		rest := c.ring[offsets[i]:]
+		prefetch.Bytes(rest[:min(len(rest), s.length(), maxPrefetchBytes)])
+	}
+	for i, s := range slots {
+		c.copyOut(data[:s.length()], offsets[i])
+		data = data[s.length():]
+	}
+	return true
+}
+
+// offsetOf returns where the ring has the byte at a position, if it has. It needs the lock.
+func (c *recent) offsetOf(p position) (offset int, has bool) {
 	for _, s := range c.runs {
-		if s.start <= from && from < s.end {
-			offset := (s.after + int64(from-s.start)) % int64(len(c.ring))
-			copy(data[copy(data, c.ring[offset:]):], c.ring)
-			return true
+		if s.start <= p && p < s.end {
+			return int((s.after + int64(p-s.start)) % int64(len(c.ring))), true
 		}
 	}
-	return false
+	return 0, false
 }
+
+// copyOut fills data from an offset on, and goes round the ring's end. It needs the lock.
+func (c *recent) copyOut(data []byte, offset int) { copy(data[copy(data, c.ring[offset:]):], c.ring) }
 
 // inMemory reports whether an entry can be had without the disk. That may cease to be so at any moment.
 func (l *Log) inMemory(s slot) bool {
