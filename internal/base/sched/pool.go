@@ -2,7 +2,6 @@ package sched
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,10 +16,10 @@ const (
 
 // poolPolicy says when a workerPool wakes another worker, and how its workers make way.
 type poolPolicy struct {
-	depth       int               // the queue that one worker is left to get through
-	stallAfter  time.Duration     // how long queued tasks wait while none is taken
-	watchPeriod time.Duration     // how soon that is noticed if no task is submitted
-	yield       func(*workerPool) // at the end of a time slice
+	depth       int           // the queue that one worker is left to get through
+	stallAfter  time.Duration // how long queued tasks wait while none is taken
+	watchPeriod time.Duration // how soon that is noticed if no task is submitted
+	yield       func()        // at the end of a time slice
 }
 
 // workerPool keeps as few workers awake as will do. Waking a thread costs as much as dozens of short tasks,
@@ -34,9 +33,6 @@ type workerPool struct {
 	system  *System
 	workers int
 	watch   *time.Timer // notices a stopped queue when no new task comes to do so
-	// givingWay counts the workers of low priority that wait for an idle processor. While there is one, the pool lacks
-	// processors and not workers: none is woken, and all but the last go idle as their tasks end.
-	givingWay atomic.Int32
 
 	mu          sync.Mutex
 	work        sync.Cond
@@ -100,16 +96,13 @@ func (p *workerPool) wakeWorker() {
 	}
 	attentive := p.attentiveWorkers()
 	tooMany := p.short.len() > (attentive+p.guests)*p.depth || p.long.len() > attentive
-	if needsHelp := tooMany || p.system.Now() > p.movedAt+p.stallAfter; needsHelp && !p.hasEnough(attentive) {
+	if tooMany || p.system.Now() > p.movedAt+p.stallAfter {
 		p.waking = true
 		p.work.Signal()
 	} else {
 		p.beginWatch()
 	}
 }
-
-// hasEnough reports whether the pool would get no more done with more than so many workers.
-func (p *workerPool) hasEnough(workers int) bool { return workers > 0 && p.givingWay.Load() > 0 }
 
 func (p *workerPool) beginWatch() {
 	if !p.watching {
@@ -166,16 +159,14 @@ func (p *workerPool) serve() {
 		switch now := p.system.Now(); {
 		case len(p.deferred) > 0 && (p.short.len() == 0 || p.longIsNext() || now > p.deferredAt+maxDeferral):
 			p.wakeDeferred()
-		case p.short.len()+p.long.len() == 0 || p.hasEnough(p.attentiveWorkers()-1):
-			if p.idle++; p.short.len()+p.long.len() > 0 {
-				p.beginWatch() // the others may come to wait for the disk
-			}
+		case p.short.len()+p.long.len() == 0:
+			p.idle++
 			p.work.Wait()
 			p.idle--
 			p.waking, sliceEnds = false, p.system.Now()+timeSlice
 		case now > sliceEnds:
 			p.mu.Unlock()
-			p.yield(p)
+			p.yield()
 			p.mu.Lock()
 			sliceEnds = p.system.Now() + timeSlice
 		case p.longIsNext():

@@ -59,14 +59,6 @@ func SubmitLong(p Pool, t Task) {
 	}
 }
 
-// GiveWay is for a long task of a LowPriorityPool, in place of Runtime.Yield. It waits as the pool's workers do between
-// their tasks.
-func GiveWay(p Pool) {
-	if workers, ok := p.(*workerPool); ok {
-		workers.yield(workers)
-	}
-}
-
 // Join is Runtime.Join, for a caller that has only the pool.
 func Join(p Pool, t Task) {
 	if workers, ok := p.(*workerPool); !ok || !workers.join(t) {

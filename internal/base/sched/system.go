@@ -91,30 +91,18 @@ const (
 	// the main pool, whose tasks never block, has mainWatchPeriod.
 	watchPeriod, mainWatchPeriod = 2 * time.Millisecond, 10 * time.Millisecond
 	// longTaskYield is the longest that a task waits in Yield, and lowPriorityYield the longest that a worker
-	// waits in a pool whose work can wait.
+	// waits between tasks in a pool whose work can wait.
 	longTaskYield, lowPriorityYield = 500 * time.Microsecond, 3 * time.Millisecond
 )
 
-// takeTurns is how a worker makes way at the end of its time slice, unless its pool is of low priority.
-func takeTurns(*workerPool) { netpoll.Yield() }
-
-// giveWay is how it does so otherwise.
-func giveWay(p *workerPool) {
-	if netpoll.IsBusy() {
-		p.givingWay.Add(1)
-		defer p.givingWay.Add(-1)
-		netpoll.AwaitIdle(lowPriorityYield)
-	}
-}
-
 // Pool implements Runtime.
 func (s *System) Pool(name string, workers int) Pool {
-	return s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, watchPeriod, takeTurns})
+	return s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, watchPeriod, netpoll.Yield})
 }
 
 // MainPool implements Runtime.
 func (s *System) MainPool(name string, workers int) Pool {
-	p := s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, mainWatchPeriod, takeTurns})
+	p := s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, mainWatchPeriod, netpoll.Yield})
 	s.main.Store(p)
 	return p
 }
@@ -135,12 +123,13 @@ func (s *System) Join(t Task) {
 
 // LowPriorityPool implements Runtime.
 func (s *System) LowPriorityPool(name string, workers int) Pool {
-	return s.start(name, workers, poolPolicy{tasksPerWorker, 4 * lowPriorityYield, 4 * lowPriorityYield, giveWay})
+	yield := func() { netpoll.YieldWhileBusy(lowPriorityYield) }
+	return s.start(name, workers, poolPolicy{tasksPerWorker, 4 * lowPriorityYield, 4 * lowPriorityYield, yield})
 }
 
 // DiskPool implements Runtime.
 func (s *System) DiskPool(name string, workers int) Pool {
-	return s.start(name, workers, poolPolicy{lookupsPerWorker, stallAfter / 2, watchPeriod, takeTurns})
+	return s.start(name, workers, poolPolicy{lookupsPerWorker, stallAfter / 2, watchPeriod, netpoll.Yield})
 }
 
 // start sets a pool's workers going. Profiles label each with the name.

@@ -86,7 +86,7 @@ func (a *applier) makeWay() (writes int) {
 	h := a.group.host
 	switch rt := h.cfg.Runtime; {
 	case a.lowPriority() && !h.isFarBehind():
-		sched.GiveWay(h.pools.applyLowPriority)
+		rt.Yield()
 		return lowPriorityWrites
 	case !a.leads() && a.group.share.Idle():
 		if a.yieldSparingly == nil {

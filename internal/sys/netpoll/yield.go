@@ -43,21 +43,6 @@ func YieldWhileBusy(limit time.Duration) {
 	}
 }
 
-// IsBusy reports whether any goroutine waits for a processor, or would if the network were polled.
-func IsBusy() bool { return socketsMayWait() || goroutinesWait() }
-
-// lookout is held by the one caller of AwaitIdle that watches the processors. The others are not runnable meanwhile.
-var lookout sync.Mutex
-
-// AwaitIdle is YieldWhileBusy for work that comes after all other. Its callers wait in line. If each watched for
-// itself, they would take each other for work that is waiting, and spend the processors on looking.
-func AwaitIdle(limit time.Duration) {
-	began := time.Now()
-	lookout.Lock()
-	defer lookout.Unlock()
-	YieldWhileBusy(limit - time.Since(began))
-}
-
 // runnable is for asking the runtime how many goroutines are ready to run, and have no processor.
 var runnable = struct {
 	sync.Mutex
