@@ -44,7 +44,8 @@ type applier struct {
 	saveAt      time.Duration // when an alarm will save the machine, or zero
 	announced   uint64        // the saved index that the flusher knows of
 
-	yieldSparingly func() // see makeWay
+	yieldSparingly func()        // see makeWay
+	sliceEndsAt    time.Duration // likewise
 
 	// Any goroutine may read these.
 	applied      atomic.Uint64

@@ -17,7 +17,7 @@ import (
 // misses to overlap, and so few that what is found is still in the processor's cache when the writes are executed.
 const lookaheadWrites = 96
 
-// lowPriorityWrites replaces it on a follower, which yields after so many.
+// lowPriorityWrites replaces it on a follower, which may yield after so many.
 const lowPriorityWrites = 16
 
 // applyWorker is the scratch memory of one task of an apply pool.

@@ -16,6 +16,10 @@ import (
 // farBehindBytes is the backlog of entries from which a node's followers compete.
 const farBehindBytes = 4 << 20
 
+// lowPrioritySlice is how long a follower that does not compete goes on before it yields again. After each yield it
+// finds the processor's caches cold, and a stretch of a thinly loaded range's entries takes far less than this.
+const lowPrioritySlice = 200 * time.Microsecond
+
 // Each step of a caller's command waits for the turn of a follower that competes, so that is usualFollowerTurn at most.
 // On a node that refuses commands, the followers would never catch up by such turns. Theirs then grow by a millisecond
 // for each turnGrowthBytes of backlog, until they take enough of the processors from new commands.
@@ -86,7 +90,10 @@ func (a *applier) makeWay() (writes int) {
 	h := a.group.host
 	switch rt := h.cfg.Runtime; {
 	case a.lowPriority() && !h.isFarBehind():
-		rt.Yield()
+		if rt.Now() >= a.sliceEndsAt {
+			rt.Yield()
+			a.sliceEndsAt = rt.Now() + lowPrioritySlice
+		}
 		return lowPriorityWrites
 	case !a.leads() && a.group.share.Idle():
 		if a.yieldSparingly == nil {
