@@ -831,7 +831,7 @@ It found none of them looser.
 - Six tests are no longer expected to fail: in `tight_test.go`, `failover_test.go`, `limit_test.go` and `receipts_test.go`, and the scenarios `power-cut-with-bad-page` and `crashed-learner-is-replaced`. The one in `limit_test.go` has lost its control without pauses, and the last its write during the repair.
 - In `TestCallsThatKeepExpiringUnreadAreAnOverloadAndOneBurstOfThemIsNot`, the calls now [come from a backlog](bugs/hasty-client-overloads-idle-nodes.md), as its name says. That review did not see this change.
 
-## Refusals and lateness
+## Changes that the whole shop led to
 
 | Test | What changed | Why |
 |---|---|---|
@@ -839,4 +839,5 @@ It found none of them looser.
 | `TestBriefPressureChangesNothing` | Lateness is brief for up to 35 s as before, and refusals for 2 s. | Likewise |
 | `TestAClientKeepsToTheLongestPeriodOfLate` | The longest is 12 ms, and not 3. | [Rounds keep to the links' beat](links-on-the-beat.md). |
 | The relay's tests | Their third node is a silent neighbour, where it was none. | [Only a neighbour's silence shows a dead link](bugs/crowded-link-passes-for-dead.md). |
-- `TestASilentTransferGivesWayToAnOfferThatIsRefused` expected one offer of the same keys to end a silent transfer at once, which [was the bug](bugs/refused-offer-drops-snapshots.md). It now expects that of offers that go on for 6 s from the sender's death, which is as soon after it as before. That review did not see this change.
+| `TestASilentTransferGivesWayToAnOfferThatIsRefused` | Offers go on for 6 s from the sender's death, where there was one. The transfer must end as soon after that death as before. | That one offer of the same keys ended it at once [was the bug](bugs/refused-offer-drops-snapshots.md). |
+| Five scenarios of recovery | Their expected reports gained the keys that are "beyond mend". | [`recover` now names them](bugs/long-absent-survivor-halves-transfer.md). |
