@@ -17,12 +17,14 @@ import time
 import urllib.request
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 # These are places in a device's stat file. A sector has 512 bytes.
 COUNTERS = {"read_sectors": 2, "writes": 4, "written_sectors": 6, "busy_ms": 9, "discards": 11,
             "discarded_sectors": 13, "flushes": 15}
 SAMPLE_SECONDS = 0.1
 GOAL_MS = 20
+Json = dict[str, Any]
 
 Sample = dict[str, float]
 
@@ -61,7 +63,7 @@ def describe(rates: Sample) -> str:
             f"busy {rates['busy_ms'] / 10:.0f}%, cores stolen {rates['stolen_ms'] / 1000:.2f}")
 
 
-def summarize(trial: dict, seconds: list[dict[str, str]], samples: list[Sample], slow: list[dict]) -> None:
+def summarize(trial: Json, seconds: list[dict[str, str]], samples: list[Sample], slow: list[Json]) -> None:
     began = datetime.fromisoformat(trial["began"]).timestamp()
     cost, rates = trial["cost"], growth(samples, began, began + trial["seconds"])
     carts = trial["traffic"]["carts_per_second"] * cost["servers"]
