@@ -139,7 +139,8 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Beside carts at 60% of the held rate, only growth turned shoppers away](faults-with-carts.md) | A learner was given its range before it had applied its log. Catching up is what is slow now. |
 | [At full size, crashes cost nothing, but a hurried roll turns shoppers away](faults-at-full-size.md) | We thought that the rate would decide what a planned stop costs. It is whether the other nodes are warm. |
 | [A cart costs the same on 24 servers as on six, but more commands are given up](flat-cost.md) | We expected the busiest node's cores to give out. Nodes refused while their hosts took time away. |
-| [The whole shop by carts is sized and rehearsed, and twelve shared machines miss its goals](the-whole-shop-by-carts.md) | We expected under 1 command in 10,000 to be given up while nothing happened. It was 142. |
+| [The whole shop by carts gives no wrong answer, and misses its goals for commands given up](the-whole-shop-by-carts.md) | We rehearsed on twelve machines, where nearly all nodes are neighbours. The worst bug needed some that are not. |
+| [A node that is short of processor time gives its links a beat](links-on-the-beat.md) | We expected a beat of 3 ms to add 5 to 15 ms to a write. The shorter queues gave it all back. |
 | [Regions hold on real links, and miss their goals for the tail](regions-on-real-links.md) | We expected 1% of lost packets to starve the links. Under BBR they carried the rate. |
 | [Across regions the void audit was the generator's, a failover had two bugs, and writes still miss their p99](the-tail-across-regions.md) | We expected the slow commands to be only the callers' pauses. |
 | [A sale holds 18,750 carts a second; many clients and a shop without a rule miss their goals](other-traffic.md) | Profile-guided optimisation showed no gain. |
