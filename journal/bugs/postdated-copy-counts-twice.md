@@ -6,9 +6,12 @@
 
 **Cause.** A connection trusted its estimate for a minute, whatever the window. A node refuses a date that is ahead only until the ticks reach it.
 
-**Fix.** A copy is taken while its stamp is less than a window beyond its date, and an id is kept until the horizon is a window and seven ticks beyond its command. So a date may be seven ticks ahead.
-A connection now asks for the tick again after that long, or after a minute if that is less.
+**The first fix** had a connection ask for the tick again after seven ticks, which is how much longer than need be an id is kept. But a connection learnt of a shorter window only when it next asked.
+So the same script still counted twice if the window had been cut after the till connected.
 
-**What stays.** A connection learns of a shorter window when it next asks, or repeats a write. Until then, a window that was cut to under 86 s leaves this gap.
+**Fix.** The estimate is gone: a date is the last tick that its connection heard. Such a date cannot be ahead, whatever the window and the ticks have done.
 
-**Test.** `TestAWriteAfterAnIdleSpellIsNotDatedAheadOfTicksThatHaveStoodStill`.
+**Cost.** A date is too early by the age of its tick. So a connection asks again after two fifths of the window, and not seven tenths, or after a minute if that is less.
+If the window has been shortened unawares, a quiet till's first write can be refused once. It is then dated anew, or ends as unknown if it was in doubt.
+
+**Test.** `TestAWriteAfterAnIdleSpellIsDatedByATickThatWasHeardAndIsNotOld`.

@@ -37,22 +37,32 @@ func TestARepeatHasTheDateOfItsFirstCopy(t *testing.T) {
 	})
 }
 
-func TestAWriteAfterAnIdleSpellIsNotDatedAheadOfTicksThatHaveStoodStill(t *testing.T) {
+// The ticks may have stood still during the spell, or run on. A connection knows neither that, nor the present window.
+func TestAWriteAfterAnIdleSpellIsDatedByATickThatWasHeardAndIsNotOld(t *testing.T) {
 	t.Parallel()
-	for window, idle := range map[time.Duration]time.Duration{time.Hour: 61 * time.Second, 10 * time.Second: 8 * time.Second} {
-		t.Run(window.String(), func(t *testing.T) {
+	const later = firstTick + 500
+	for name, c := range map[string]struct {
+		window, idle time.Duration
+		date         int64
+	}{
+		"a short spell": {time.Hour, 2 * time.Second, firstTick},
+		"a minute":      {time.Hour, 61 * time.Second, later},
+		"half a window": {10 * time.Second, 5 * time.Second, later},
+	} {
+		t.Run(name, func(t *testing.T) {
 			eachForm(t, func(t *testing.T, f form) {
 				t.Parallel()
 				s := startScripted(t, 1, inTurn(":1"))
-				s.idWindowMs.Store(window.Milliseconds())
+				s.idWindowMs.Store(c.window.Milliseconds())
 				d := f.start(t, settings{Addresses: s.addresses})
 				d.expect(add, result(1))
-				time.Sleep(idle)
+				s.tick.Store(later)
+				time.Sleep(c.idle)
 				d.expect(add, result(1))
 				s.mu.Lock()
 				defer s.mu.Unlock()
-				if ahead := s.dates[1] - firstTick; ahead >= idle.Milliseconds() {
-					t.Errorf("the write is dated %d ms ahead", ahead)
+				if s.dates[1] != c.date {
+					t.Errorf("the write is dated %d, and not %d", s.dates[1], c.date)
 				}
 			})
 		})

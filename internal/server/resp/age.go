@@ -21,11 +21,11 @@ const sentTooLongAgo = "sent too long ago, by CLIENT SENTAT, for an earlier copy
 // datedAhead is an ordinary reason, since another node may have heard a later tick.
 const datedAhead = "dated ahead of this node's tick, by CLIENT SENTAT"
 
-// setSentAt answers CLIENT SENTAT with the present tick, from which the client can estimate its next.
+// setSentAt answers CLIENT SENTAT with the present tick, which can be the client's next date.
 func (c *conn) setSentAt(word string) ([]byte, error) {
 	tick, err := strconv.ParseUint(word, 10, 63)
 	if err != nil || tick == 0 {
-		return nil, errors.New("ERR the tick must be the larch_tick of INFO, plus the milliseconds since then")
+		return nil, errors.New("ERR the tick must be the larch_tick of INFO, or the reply to an earlier CLIENT SENTAT")
 	}
 	c.sentAt = ticks.Tick(tick)
 	return redcon.AppendInt(nil, int64(c.server.node.Load().Ticks().Now)), nil

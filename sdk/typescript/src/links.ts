@@ -4,10 +4,9 @@ import type {Address, Connection} from "./connection.js";
 
 // Writes share a date for this long, which spares a busy connection most of the commands that give one.
 const DATE_LASTS_MS = 100;
-// A date is ahead by whatever time the ticks have lost since one was heard, and hides as much of a copy's delay.
-// Ids are kept for seven tenths of a window more than need be, and for 3.5 s at least, so a tick lasts no longer.
-// It lasts for a minute at most, which is how often a cluster ticks by default.
-const TICK_LASTS_WINDOWS = 0.7, SHORTEST_TICK_MS = 3500, LONGEST_TICK_MS = 60_000;
+// A date is as early as its tick is old. With the half window for which a write is repeated, and a tenth between two
+// ticks, that must fit into the id window. A tick lasts for a minute at most, in case the window has been shortened.
+const TICK_LASTS_WINDOWS = 0.4, LONGEST_TICK_MS = 60_000;
 // A node that has refused everything for this long may be cut off, and a new connection may reach another.
 const LONGEST_REFUSAL_MS = 1000;
 
@@ -15,15 +14,15 @@ const LONGEST_REFUSAL_MS = 1000;
  * Dates each write by the cluster's ticks, which count milliseconds, with CLIENT SENTAT.
  *
  * The node refuses a write whose date is so old that another copy may have been applied and forgotten. So none counts
- * twice, though a proxy delivers it late, or this machine sleeps, or the id window changes. If our clock has stood
- * still, the date is only too early.
+ * twice, though a proxy delivers it late, or this machine sleeps, or the id window changes. A date is never later
+ * than a tick that has been heard, since the ticks can stand still while our clock runs on.
  */
 export class Link {
   #date: number | undefined;
   #dateLastsUntil = -Infinity;
   #tick: number | undefined;
   #tickHeardAt = 0;
-  #tickLastsMs = SHORTEST_TICK_MS;
+  #tickLastsMs = 0;
   #refusingSince: number | undefined;
 
   constructor(readonly address: Address, readonly connection: Connection) {}
@@ -36,17 +35,17 @@ export class Link {
 
   /** Takes the id window that the node has just told. */
   hearIdWindow(windowMs: number): void {
-    this.#tickLastsMs = Math.min(Math.max(TICK_LASTS_WINDOWS * windowMs, SHORTEST_TICK_MS), LONGEST_TICK_MS);
+    this.#tickLastsMs = Math.min(TICK_LASTS_WINDOWS * windowMs, LONGEST_TICK_MS);
   }
 
-  /** Reports whether the ticks may have lost so much time since the last that a date would be false. */
+  /** Reports whether a write that had the last tick for its date could not be repeated for long enough. */
   hasOldTick(): boolean {
     return this.#tick !== undefined && performance.now() - this.#tickHeardAt > this.#tickLastsMs;
   }
 
-  /** Estimates the tick at a time of `performance.now`. */
+  /** Returns a tick that had been counted by a time of `performance.now`, give or take one period. */
   tickAt(moment: number): number {
-    return Math.max((this.#tick ?? 0) + Math.floor(moment - this.#tickHeardAt), 1);
+    return Math.max((this.#tick ?? 0) - Math.floor(Math.max(this.#tickHeardAt - moment, 0)), 1);
   }
 
   /**

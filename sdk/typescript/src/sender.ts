@@ -170,7 +170,7 @@ export class Sender {
         return "the node has yet to hear of the id window";
       }
     } else if (link.hasOldTick() && calls.some(call => call.command.writes)) {
-      await this.#nodes.greet(link, this.#limits); // A repeat cannot mend a false date.
+      await this.#nodes.greet(link, this.#limits); // A repeat cannot mend an old date.
     }
     const limits = {patienceMs: this.#limits.patienceMs + this.#waitMs, deadline: this.#limits.deadline};
     let refusal: string | undefined;

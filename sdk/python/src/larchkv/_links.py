@@ -9,10 +9,9 @@ from ._io import Address, Connection
 
 # Writes share a date for this long, which spares a busy connection most of the commands that give one.
 DATE_LASTS_SECONDS = 0.1
-# A date is ahead by whatever time the ticks have lost since one was heard, and hides as much of a copy's delay.
-# Ids are kept for seven tenths of a window more than need be, and for 3.5 s at least, so a tick lasts no longer.
-# It lasts for a minute at most, which is how often a cluster ticks by default.
-TICK_LASTS_WINDOWS, SHORTEST_TICK_SECONDS, LONGEST_TICK_SECONDS = 0.7, 3.5, 60.0
+# A date is as early as its tick is old. With the half window for which a write is repeated, and a tenth between two
+# ticks, that must fit into the id window. A tick lasts for a minute at most, in case the window has been shortened.
+TICK_LASTS_WINDOWS, LONGEST_TICK_SECONDS = 0.4, 60.0
 # A node that has refused everything for this long may be cut off, and a new connection may reach another.
 LONGEST_REFUSAL_SECONDS = 1.0
 
@@ -21,8 +20,8 @@ class Link:
     """Dates each write by the cluster's ticks, which count milliseconds, with CLIENT SENTAT.
 
     The node refuses a write whose date is so old that another copy may have been applied and forgotten. So none counts
-    twice, though a proxy delivers it late, or this machine sleeps, or the id window changes. If our clock has stood
-    still, the date is only too early.
+    twice, though a proxy delivers it late, or this machine sleeps, or the id window changes. A date is never later
+    than a tick that has been heard, since the ticks can stand still while our clock runs on.
     """
 
     def __init__(self, address: Address, connection: Connection) -> None:
@@ -31,7 +30,7 @@ class Link:
         self.served_at = self._date_lasts_until = -math.inf
         self._tick: int | None = None
         self._tick_heard_at = 0.0
-        self._tick_lasts_seconds = SHORTEST_TICK_SECONDS
+        self._tick_lasts_seconds = 0.0
         self._refusing_since: float | None = None
 
     def hear_tick(self, tick: int) -> None:
@@ -40,15 +39,15 @@ class Link:
 
     def hear_id_window(self, seconds: float) -> None:
         """Takes the id window that the node has just told."""
-        self._tick_lasts_seconds = min(max(TICK_LASTS_WINDOWS * seconds, SHORTEST_TICK_SECONDS), LONGEST_TICK_SECONDS)
+        self._tick_lasts_seconds = min(TICK_LASTS_WINDOWS * seconds, LONGEST_TICK_SECONDS)
 
     def has_old_tick(self) -> bool:
-        """Reports whether the ticks may have lost so much time since the last that a date would be false."""
+        """Reports whether a write that had the last tick for its date could not be repeated for long enough."""
         return self._tick is not None and time.monotonic() - self._tick_heard_at > self._tick_lasts_seconds
 
     def tick_at(self, moment: float) -> int:
-        """Estimates the tick at a time of `time.monotonic`."""
-        return max((self._tick or 0) + int(1000 * (moment - self._tick_heard_at)), 1)
+        """Returns a tick that had been counted by a time of `time.monotonic`, give or take one period."""
+        return max((self._tick or 0) - int(1000 * max(self._tick_heard_at - moment, 0)), 1)
 
     async def exchange_writes(
         self,

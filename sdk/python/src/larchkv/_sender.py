@@ -164,7 +164,7 @@ class Sender:
                 link.note_refusal(time.monotonic())
                 return "the node has yet to hear of the id window"
         elif link.has_old_tick() and any(call.command.writes for call in calls):
-            await self._nodes.greet(link, self._patience, self._deadline)  # A repeat cannot mend a false date.
+            await self._nodes.greet(link, self._patience, self._deadline)  # A repeat cannot mend an old date.
         refusal = None
         for pipeline in _pipelines(calls):
             sent_at = time.monotonic()
