@@ -11,7 +11,8 @@ So the same script still counted twice if the window had been cut after the till
 
 **Fix.** The estimate is gone: a date is the last tick that its connection heard. Such a date cannot be ahead, whatever the window and the ticks have done.
 
-**Cost.** A date is too early by the age of its tick. So a connection asks again after two fifths of the window, and not seven tenths, or after a minute if that is less.
+**Cost.** A date is too early by the age of its tick. With a window of under five minutes, a write that follows a silence may have only a fifth of it for its repeats.
+Asking after two fifths of the window would have kept the half. But an earlier review's script then could not get its first copy out before its cut, on a crowded machine.
 If the window has been shortened unawares, a quiet till's first write can be refused once. It is then dated anew, or ends as unknown if it was in doubt.
 
 **Test.** `TestAWriteAfterAnIdleSpellIsDatedByATickThatWasHeardAndIsNotOld`.

@@ -45,9 +45,9 @@ func TestAWriteAfterAnIdleSpellIsDatedByATickThatWasHeardAndIsNotOld(t *testing.
 		window, idle time.Duration
 		date         int64
 	}{
-		"a short spell": {time.Hour, 2 * time.Second, firstTick},
-		"a minute":      {time.Hour, 61 * time.Second, later},
-		"half a window": {10 * time.Second, 5 * time.Second, later},
+		"a short spell":    {time.Hour, 2 * time.Second, firstTick},
+		"a minute":         {time.Hour, 61 * time.Second, later},
+		"most of a window": {10 * time.Second, 8 * time.Second, later},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachForm(t, func(t *testing.T, f form) {

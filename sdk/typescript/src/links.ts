@@ -4,9 +4,9 @@ import type {Address, Connection} from "./connection.js";
 
 // Writes share a date for this long, which spares a busy connection most of the commands that give one.
 const DATE_LASTS_MS = 100;
-// A date is as early as its tick is old. With the half window for which a write is repeated, and a tenth between two
-// ticks, that must fit into the id window. A tick lasts for a minute at most, in case the window has been shortened.
-const TICK_LASTS_WINDOWS = 0.4, LONGEST_TICK_MS = 60_000;
+// A date is as early as its tick is old, and ticks come a tenth of the id window apart. So this leaves a write a fifth
+// of the window for its repeats. A tick lasts for a minute at most, in case the window has been shortened.
+const TICK_LASTS_WINDOWS = 0.7, LONGEST_TICK_MS = 60_000;
 // A node that has refused everything for this long may be cut off, and a new connection may reach another.
 const LONGEST_REFUSAL_MS = 1000;
 

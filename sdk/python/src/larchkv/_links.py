@@ -9,9 +9,9 @@ from ._io import Address, Connection
 
 # Writes share a date for this long, which spares a busy connection most of the commands that give one.
 DATE_LASTS_SECONDS = 0.1
-# A date is as early as its tick is old. With the half window for which a write is repeated, and a tenth between two
-# ticks, that must fit into the id window. A tick lasts for a minute at most, in case the window has been shortened.
-TICK_LASTS_WINDOWS, LONGEST_TICK_SECONDS = 0.4, 60.0
+# A date is as early as its tick is old, and ticks come a tenth of the id window apart. So this leaves a write a fifth
+# of the window for its repeats. A tick lasts for a minute at most, in case the window has been shortened.
+TICK_LASTS_WINDOWS, LONGEST_TICK_SECONDS = 0.7, 60.0
 # A node that has refused everything for this long may be cut off, and a new connection may reach another.
 LONGEST_REFUSAL_SECONDS = 1.0
 
