@@ -111,7 +111,7 @@ func (s *Shelf) Create(path string, expectedBytes int64) (vfs.File, error) {
 	if old, found := s.takeNearest(expectedBytes); found {
 		file, err := s.fs.ReuseForWrite(old.path, path, vfs.WriteCategoryUnspecified)
 		if err == nil {
-			return &reusedFile{File: file, fs: s.fs.(Truncater), path: path, oldBytes: old.bytes}, nil
+			return &reusedFile{File: file, fs: s.fs.(Truncater), path: path}, nil
 		}
 		if !errors.Is(err, fs.ErrNotExist) { // a spare that somebody has deleted is no loss
 			return nil, errors.Join(err, s.remove(old.path), s.remove(path))
@@ -123,9 +123,9 @@ func (s *Shelf) Create(path string, expectedBytes int64) (vfs.File, error) {
 // reusedFile cuts off what is left of its earlier bytes before it is synced.
 type reusedFile struct {
 	vfs.File
-	fs                     Truncater
-	path                   string
-	oldBytes, writtenBytes int64
+	fs           Truncater
+	path         string
+	writtenBytes int64
 }
 
 func (f *reusedFile) Write(p []byte) (int, error) {
@@ -137,9 +137,10 @@ func (f *reusedFile) Write(p []byte) (int, error) {
 func (f *reusedFile) Sync() error     { return errors.Join(f.cut(), f.File.Sync()) }
 func (f *reusedFile) SyncData() error { return errors.Join(f.cut(), f.File.SyncData()) }
 
+// cut goes by the file's real size, so that harm to a spare is not passed on.
 func (f *reusedFile) cut() error {
-	if f.writtenBytes >= f.oldBytes {
-		return nil
+	if info, err := f.Stat(); err != nil || info.Size() <= f.writtenBytes {
+		return err
 	}
 	return f.fs.Truncate(f.path, f.writtenBytes)
 }

@@ -89,6 +89,15 @@ func TestASpareThatSomebodyHasDeletedIsNoLoss(t *testing.T) {
 	requireFiles(t, s.fs, "new")
 }
 
+func TestASpareThatSomebodyHasLengthenedIsCutToo(t *testing.T) {
+	d, text := disk.New(), strings.Repeat("n", 100)
+	s := stocked(t, d.Mount(nil), 1000, 100)
+	write(t, s, "/100", strings.Repeat("o", 200), 0)
+	if write(t, s, "/new", text, 100); string(d.Contents("/new")) != text {
+		t.Errorf("the file has %q", d.Contents("/new"))
+	}
+}
+
 func TestASpareThatCannotBeReusedIsDeleted(t *testing.T) {
 	s := stocked(t, disk.New().Mount(func(op disk.Op, path string) error {
 		if op == disk.Name && path == "/new" {
