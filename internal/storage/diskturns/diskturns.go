@@ -49,12 +49,16 @@ type FS struct {
 	// turn holds a token during a turn. Unlike a mutex it serves its waiters in order, so no writer is starved.
 	turn       chan struct{}
 	pieceBytes atomic.Int64 // changes only in a turn
+	// spellTurn is how long a turn may take while the disk is slow for some other reason, as long as the log's syncs
+	// are slow too. It fades, since large pieces can themselves keep those slow. It belongs to the turn.
+	spellTurn time.Duration
 
 	writtenBytes atomic.Uint64
 
-	// The log's writer sets these, and a turn may raise the second.
+	// The log's writer sets these.
 	logSyncedAt  atomic.Int64 // since began, or zero
 	quickestSync atomic.Int64 // lately, or zero
+	lastSync     atomic.Int64 // how long it took
 }
 
 // New wraps the file system of one node.
@@ -145,11 +149,11 @@ func (fs *FS) syncInTurn(bytes int64, sync func() error) error {
 	began := time.Now()
 	err := sync()
 	took, piece := time.Since(began), fs.pieceBytes.Load()
-	switch allowed := max(leastTurn, syncsPerTurn*time.Duration(fs.quickestSync.Load())); {
+	fs.spellTurn = min(fs.spellTurn*31/32, syncsPerTurn*time.Duration(fs.lastSync.Load()))
+	switch allowed := max(leastTurn, syncsPerTurn*time.Duration(fs.quickestSync.Load()), fs.spellTurn); {
 	case took > allowed && took > timeFor(max(bytes, piece), leastBytesPerSecond):
-		// Smaller pieces would each wait as long, and flushes would fall behind until all writes stopped. So the wait
-		// counts as the cost of any sync, until the log has a quicker one.
-		fs.quickestSync.Store(int64(took / 2))
+		// Smaller pieces would each wait as long, and flushes would fall behind until all writes stopped.
+		fs.spellTurn = 3 * took
 	case took > allowed:
 		fs.pieceBytes.Store(max(piece*3/4, minPieceBytes))
 	case bytes >= piece && took < allowed/2:
@@ -223,6 +227,7 @@ func (f logFile) SyncData() error {
 	took := int64(time.Since(began))
 	quickest := cmp.Or(f.fs.quickestSync.Load(), took)
 	f.fs.quickestSync.Store(min(took, quickest+quickest/forgetting))
+	f.fs.lastSync.Store(took)
 	f.fs.logSyncedAt.Store(int64(began.Sub(f.fs.began)) + took)
 	return err
 }

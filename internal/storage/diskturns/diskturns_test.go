@@ -132,13 +132,14 @@ func TestBulkWorkGoesOnWhileEverySyncIsSlow(t *testing.T) {
 		fs := New(d)
 		race(fs, "", 5)
 		d.fixed = spell
-		// A turn and a sync of the log alternate, so the largest pieces would give 50 MiB a second.
-		if _, rate := race(fs, "", 10); rate < 25<<20 {
+		// A turn and a sync of the log alternate, so the smallest pieces give 4 MiB a second, and the largest 50.
+		if _, rate := race(fs, "", 20); rate < 16<<20 {
 			t.Errorf("while every sync took %v, bulk work wrote %.0f bytes a second", spell, rate)
 		}
 		d.fixed = usual
-		if syncs, _ := race(fs, "", 20); syncs[len(syncs)*95/100] > 5*time.Millisecond {
-			t.Errorf("afterwards, a twentieth of the log's syncs took %v", syncs[len(syncs)*95/100])
+		race(fs, "", 20) // in which the pieces shrink again
+		if syncs, _ := race(fs, "", 5); syncs[len(syncs)-1] > 5*time.Millisecond {
+			t.Errorf("afterwards, a sync of the log took %v", syncs[len(syncs)-1])
 		}
 	})
 }
