@@ -8,7 +8,7 @@
 The allowance for a turn did follow the log's syncs, but by one part in 256 at each, and a slow disk has few. With syncs of 30 ms, flushes and merges together wrote 4 MB a second, where the shop needs 60.
 By reading, the state's memtables then filled, and every save waited for a flush.
 
-**Fix.** A turn that was slower than 25 MiB a second has waited for something other than its piece. Its time then counts as the cost of any sync, until the log has a quicker one.
+**Fix.** A turn that was slower than 25 MiB a second has waited for something other than its piece. Later turns may then take three times as long. That allowance fades with each turn, and ends when the log has a quick sync.
 A piece doubles while it takes under half of its allowance.
 
 **Test.** `TestBulkWorkGoesOnWhileEverySyncIsSlow`. We also had three nodes take 7,000 carts a second, in a build that added 30 ms to every sync for 25 s. This is one run of each:
@@ -18,6 +18,8 @@ A piece doubles while it takes under half of its allowance.
 | Before | 4,882 ms | 87,544 | 12,552 |
 | After | 135 ms | 0 | 0 |
 
-**Cost.** On a disk that really writes less than 25 MiB a second, pieces grow until the log has a quick sync, and the log may wait for 4 MiB.
+**Cost.** On a disk that really writes less than 25 MiB a second, pieces grow while the log has no quick sync, so the log may wait for up to 4 MiB.
+
+**Tried and failed.** At first the allowance did not fade. On a disk of 200 MB a second, the large pieces could then keep the log's syncs at 20 ms after the spell, and so keep themselves large.
 
 **What is left.** A piece has 4 MiB at most, and there is one turn at a time. So if every sync takes over about 60 ms for long, a node at the shop's peak still falls behind.
