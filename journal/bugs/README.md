@@ -698,6 +698,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [In a large cluster, a crowded link passed for dead, and every node gave up its leaderships](crowded-link-passes-for-dead.md)
 - [A client whose deadlines passed on the way made idle nodes count as overloaded](hasty-client-overloads-idle-nodes.md)
 - [A node that was late with its probes campaigned thousands of times a second](late-node-campaigns-without-end.md)
 - [A node that was elected while it replayed the endings of carts kept those ranges (open)](replaying-leader-keeps-its-ranges.md)
@@ -793,6 +794,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [The delays of many merges added up](merges-add-up-to-late-holds.md)
 - [Two bad sectors stopped every range](unreadable-pages-stop-cluster.md)
 - [A refused offer threw away snapshots that were about to resume](refused-offer-drops-snapshots.md)
+- [`larch verify` moved leaderships and split ranges](verify-moves-and-splits-ranges.md)
 - [A brief network partition restarted a rebuild](brief-cuts-restart-rebuild.md)
 - [A follower in another region caught up slowly](distant-follower-catches-up-slowly.md)
 - [A transfer that was answered `STALE` was made afterwards](stale-cart-is-carried-out.md)

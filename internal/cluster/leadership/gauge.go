@@ -16,10 +16,14 @@ const (
 
 	// pressureLasts is how long a node counts as pressed after the last sign of it. Refusals come in bursts.
 	pressureLasts = 2 * time.Second
-	// A node lowers its level after firstCutAfter of unbroken pressure. That outlasts a cold start, a compaction, and
-	// the spells of about 30 s in which hosts take a virtual machine's processors. A further step takes nextCutAfter,
-	// in which the last one's transfers are made and the probes see their effect. So does one that takes back a rise.
+	// A late node lowers its level after firstCutAfter of unbroken pressure. That outlasts a cold start, a compaction,
+	// and the spells of about 30 s in which hosts take a virtual machine's processors. A further step takes
+	// nextCutAfter, in which the last one's transfers are made and the probes see their effect. So does one that takes
+	// back a rise.
 	firstCutAfter, nextCutAfter = 35 * time.Second, 5 * time.Second
+	// Refusals cost callers their commands, where lateness costs them only time. So they are borne for no longer than
+	// refusalsBorne while most neighbours cope, in which time the node also sees how much it can serve.
+	refusalsBorne = 2 * time.Second
 	// mostExcess is how much more a node may carry for its capacity than a neighbour at ease, and still blame itself
 	// for its pressure. Beyond that the load is to blame, as with one hot key, and would press any node that took it.
 	mostExcess = 1.5
@@ -50,7 +54,7 @@ type Neighbourhood struct {
 	Own Usage // the node's
 
 	all, withdrawn, pressed, atEase int
-	mostAtEase                      Usage
+	mostAtEase, sumAtEase           Usage
 }
 
 // Add counts a neighbour.
@@ -62,13 +66,32 @@ func (n *Neighbourhood) Add(used Usage, strain placement.Strain, hasWithdrawn bo
 	case strain == placement.Pressed:
 		n.pressed++
 	case strain == placement.AtEase:
-		n.atEase, n.mostAtEase = n.atEase+1, max(n.mostAtEase, used)
+		n.atEase, n.mostAtEase, n.sumAtEase = n.atEase+1, max(n.mostAtEase, used), n.sumAtEase+used
 	}
 }
 
-// doesBetter reports whether some neighbour carries about as much for its capacity as the node, and has room for more.
-// One that has lowered its own level has none. So nodes cannot pass an overload round, each lowering its level in turn.
-func (n Neighbourhood) doesBetter() bool { return n.atEase > 0 && n.Own <= mostExcess*n.mostAtEase }
+// doesBetter reports whether some neighbour carries about as much for its capacity as the node does, and has room for
+// more. One that has lowered its own level has none. So nodes cannot pass an overload round, each lowering its level in
+// turn.
+func (n Neighbourhood) doesBetter(own Usage) bool {
+	return n.atEase > 0 && own <= mostExcess*n.mostAtEase
+}
+
+func (n Neighbourhood) mostlyCopes() bool { return 2*(n.pressed+n.withdrawn) < n.all }
+
+// stepFor returns by what factor a node that refuses commands should lower its capacity, given how many it serves for
+// each unit of that. Its share is then a step below what it serves. So a node that is still passing on what its last
+// fall has cost it does not fall again.
+//
+// No neighbour that copes gets more by one fall than a step gives each of two, and no fall is beyond withdrawnStep.
+func (n Neighbourhood) stepFor(served Usage) float64 {
+	coping := max(n.all-n.pressed-n.withdrawn, 2)
+	bearable := max(withdrawnStep, 1-(1-step)*float64(coping)/2)
+	if usual := n.sumAtEase / Usage(n.atEase); usual > 0 {
+		return max(bearable, step*float64(served/usual))
+	}
+	return bearable
+}
 
 func (n Neighbourhood) isMostlyPressed() bool { return 2*n.pressed > n.all-n.withdrawn }
 
@@ -81,7 +104,8 @@ func (n Neighbourhood) canSpareOne() bool {
 type Signs struct {
 	liveness.Processors
 	liveness.Finding
-	Shedding bool // it is refusing commands for its load, and not only for a burst or a pause
+	Shedding bool   // it is refusing commands for its load, and not only for a burst or a pause
+	Commands uint64 // that it has served so far
 	// Importing says that an import has the whole node. That goes as fast as the node can, so the pressure that it
 	// causes says nothing of how many callers the node could serve.
 	Importing bool
@@ -99,8 +123,8 @@ type Outcome struct {
 //
 // A node that has been relieved always looks well, so looking well is no reason to give it the same load again. Its
 // level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold. But it does not
-// keep idle processors from a neighbour that is pressed. Otherwise spells of stolen time that strike every node in turn
-// would lower most levels, and leave the rest to carry the cluster.
+// keep idle processors from a neighbour that is not at ease. Otherwise spells of stolen time that strike every node in
+// turn would lower most levels, and leave the rest to carry the cluster.
 type Gauge struct {
 	cores int
 	level float64
@@ -108,6 +132,7 @@ type Gauge struct {
 	// The node is pressed until pressedUntil. If the pressure lasts without a break until cutAt, the level falls.
 	pressedUntil, cutAt time.Duration
 	settlesAt           time.Duration // firstCutAfter from the last step down
+	refusing            refusing
 	// The level rises at riseAt, after a hold that is zero unless the node has had one lately.
 	hold, riseAt time.Duration
 	isRising     bool // the hold is over, so a step down is a relapse
@@ -117,6 +142,12 @@ type Gauge struct {
 	// The node does not withdraw before staysUntil, since its last withdrawal turned out to be a mistake.
 	staysUntil time.Duration
 	isNeeded   bool // the mistake was that its neighbours could not cope, so until then it bears being impaired
+}
+
+// refusing is a stretch of a node's refusals. It begins when the node was last seen to refuse nothing, or was last judged.
+type refusing struct {
+	since    time.Duration
+	commands uint64 // that it had served by then
 }
 
 // withdrawal is a spell in which a node leads nothing, because it is impaired.
@@ -130,7 +161,10 @@ type withdrawal struct {
 // Observe takes in the node's present signs.
 func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
 	if cores := max(s.Cores, 1); cores != g.cores { // what was learned of the old cores says nothing of the new
-		*g = Gauge{cores: cores, level: 1, withdrawal: g.withdrawal}
+		*g = Gauge{cores: cores, level: 1, withdrawal: g.withdrawal, refusing: refusing{now, s.Commands}}
+	}
+	if !s.Shedding {
+		g.refusing = refusing{now, s.Commands}
 	}
 	if s.Shedding || s.Overworked || s.Impaired != "" {
 		if now >= g.pressedUntil {
@@ -196,10 +230,26 @@ func (g *Gauge) patience(now time.Duration) time.Duration {
 }
 
 func (g *Gauge) bearPressure(now time.Duration, s Signs) {
-	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.Importing || !s.doesBetter() {
+	own := s.Own
+	if now >= g.settlesAt { // what its last step has not moved by now is too large a range for that step, and no hot key
+		own *= Usage(g.level)
+	}
+	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || s.Importing || !s.doesBetter(own) {
 		g.cutAt = now + g.patience(now)
+	} else if s.mostlyCopes() && now >= g.refusing.since+refusalsBorne {
+		g.relieve(now, s)
 	} else if lastSign := g.pressedUntil - pressureLasts; lastSign >= g.cutAt {
 		g.lower(now, step)
+	}
+}
+
+// relieve ends a stretch of refusals, and lowers the level by what the node has served in it.
+func (g *Gauge) relieve(now time.Duration, s Signs) {
+	servedRate := float64(s.Commands-g.refusing.commands) / (now - g.refusing.since).Seconds()
+	g.refusing = refusing{now, s.Commands}
+	const leastFall = 0.9 // a smaller one would be lost in the balancer's friction
+	if by := s.stepFor(Usage(servedRate / (float64(g.cores) * g.level))); by <= leastFall {
+		g.lower(now, by)
 	}
 }
 
@@ -216,7 +266,7 @@ func (g *Gauge) recover(now time.Duration, s Signs) {
 	// If the others are pressed in its stead, a node tries again at once, unless a second try has failed already.
 	mayRetry := s.isMostlyPressed() && g.hold == firstHold && !g.isRising && now >= g.pressedUntil+nextCutAfter
 	switch rise := g.room.rise(now, s.Occupied); {
-	case g.level < 1 && rise > 1 && s.pressed > 0:
+	case g.level < 1 && rise > 1 && s.atEase < s.all:
 		g.level = min(g.level*rise, 1)
 	case g.level < 1 && (now >= g.riseAt || mayRetry):
 		g.level, g.riseAt, g.isRising = min(g.level/step, 1), now+riseEvery, true
