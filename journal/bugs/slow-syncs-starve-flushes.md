@@ -18,6 +18,8 @@ A piece doubles while it takes under half of its allowance.
 | Before | 4,882 ms | 87,544 | 12,552 |
 | After | 135 ms | 0 | 0 |
 
+That was before the allowance faded. Two more runs of the final code, on cores that other work shared, had 299 and 189 ms, and nothing was refused or given up.
+
 **Cost.** On a disk that really writes less than 25 MiB a second, pieces grow while the log has no quick sync, so the log may wait for up to 4 MiB.
 
 **Tried and failed.** At first the allowance did not fade. On a disk of 200 MB a second, the large pieces could then keep the log's syncs at 20 ms after the spell, and so keep themselves large.

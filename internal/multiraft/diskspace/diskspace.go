@@ -149,8 +149,8 @@ func (s *Budget) Check() (logBytes int64) {
 // reviewSpares decides how much the state may keep of the files that it has deleted, given the room for Keeping.
 //
 // The state deletes after each flush, and so in bursts. A flush follows each sixteenth of the log's budget, and gives
-// up about four times as much, or more after a long merge. A node that is not busy keeps nothing, since it has no syncs to protect, and its
-// operator expects to get back the space of what has been deleted.
+// up about four times as much, or more after a long merge. A node that is not busy keeps nothing, since it has no
+// syncs to protect, and its operator expects to get back the space of what has been deleted.
 func (s *Budget) reviewSpares(roomBytes int64) {
 	const logShare, roomShare = 2, 16
 	const busyFor = 20 * time.Second // after the log has filled a segment
