@@ -62,6 +62,24 @@ These are from the model of placement, with 300 replicas a node. Each figure is 
 The third mistakes twins for heirs in a cluster that only grows, and ends a dozen copysets at a join. The fourth adds copies just while ranges are in danger, and the senders are the limit then.
 It should win where ranges are small, and deserves a trial on real machines. Three heirs cost nothing during a repair. They add eight copysets to 80, and so a tenth to the chance that three failures at once lose a range.
 
+### On one machine
+
+`NODE_MIB=600 TRADE_SECONDS=30 compare/rebuild.sh bin/larch /dev/shm/rebuild` ran three times for each build, in turn, on a quiet 32-core AMD EPYC VM. It has 24 nodes and 9,600 carts a second.
+No answer was wrong, and no command was refused or given up.
+
+| | Before | With all four cures |
+|---|---|---|
+| The dead node's state, MiB | 638, 728, 532 | 652, 615, 530 |
+| **The rebuild, s** | 5.5, 5.6, 3.8 | 3.3, 2.7, 3.4 |
+| Snapshots meanwhile, for about 150 replicas | 236, 278, 257 | 186, 173, 196 |
+| Of those, to the busiest node | 52, 57, 56 | 37, 34, 36 |
+| Snapshots by the trade's end | 297, 312, 283 | 239, 208, 260 |
+| The trade's p99 of reserves, ms | 79, 77, 68 | 79, 65, 72 |
+
+**We could not show what making way less often gains by itself.** On five nodes, where there is only one heir, three pairs of single runs took as long for a MiB, or longer. The receiver's processor or its floor of chores was the limit there.
+Its samples that were making way fell from 20 to 8 in one pair, and from 15 to 1 in another. So the table probably shows the heirs and the balancing, and that cure rests on the VMs' stacks and the simulator.
+The rule on rates has only a test of its own. No local run had nodes that were pressed.
+
 ## The audit of carts
 
 A look at the other side of a line takes about 5 µs in all. The whole shop's 65 million lines take two each, which is 11 s of one core on each of sixty nodes.
@@ -75,6 +93,13 @@ Checksums take 31 ns a row (`BenchmarkChecksum`), or 56 s of one core. So neithe
 | By reading, each line that was to be checked again cost a pass over all ranges. | | A binary search |
 
 Every line is still compared from both sides, by the same reads. We did not build one request for many lines, which needs a new command, or sums of hashes, which differ whenever there is traffic.
+
+| `compare/audit.sh`, with round trips of 20 ms | Before, s | After, s |
+|---|---|---|
+| Six nodes, 700 ranges and 637,000 lines, in turn on that quiet VM | Over about 25, three times | 12.8, 12.7, 12.3 |
+| Three nodes, 350 ranges and 318,000 lines, once on six shared cores | 28.2 | 12.7 |
+
+The times are of all of `verify`. In the first row we had allowed a run only 70 s, of which making the carts takes about 43, and the earlier build never ended. The cures were not timed apart, or under traffic.
 
 ## A long absence
 
