@@ -62,7 +62,7 @@ A beat on three nodes in one room would add milliseconds to a p99 that has few t
 | **Processors that are short, and the least round trip to the nearest neighbour** | **Chosen.** A hop takes that long anyway. It is read only while there is no beat. |
 
 The first beat is the longest period that is at most one and a half round trips. It doubles at 80% and at 86%, up to 6 ms, and rounds are two beats long.
-A link that has been silent for a beat writes at once, and so does one that has 128 KiB to write. Snapshots never wait.
+A link that has been silent for a beat writes at once, and so does one that has 128 KiB to write. Snapshots never wait, and [nor do heartbeats](bugs/beat-makes-nodes-look-pressed.md).
 
 On these VMs a packet costs about 35 µs, most of it in a tunnel. **We have not measured distant machines whose packets are cheap.** There a node that is over 72% busy will gain less, and pay the beat in full.
 

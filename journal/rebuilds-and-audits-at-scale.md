@@ -33,11 +33,9 @@ The twelve's had 1.6 MB each, of names and history. One node took about 700 of t
 | Busy workers spent over three quarters of their time making way. | Each turn began so, and [was meant to carry a millisecond of chunks](shortcuts.md). But each of 32 transfers has one chunk in flight, so a turn had 128 KiB. | A worker makes way once for each millisecond of work, on whichever transfers. |
 | Four nodes took all the replicas, and on the twelve one took two thirds. | A dead node had one heir in each copyset, and copysets have very unequal numbers of ranges. | Up to three heirs in each |
 | 2,400 snapshots arrived for 986 replicas. | The heirs were soon a tenth over their share. Balancing then moved their other ranges, by two or three copies each. | More heirs. A node also says in its heartbeats that it is repairing, and no copy for balance then involves it. |
-| In calm minutes, whole stores were copied for their rates. | While a node refuses commands, its neighbours measure refusals, retries and its leaderships' coming and going. | For 10 s after any neighbour was pressed, a copy must be worthwhile both with its rate and without. |
+| In calm minutes, whole stores were copied for their rates. | While a node refuses commands, its neighbours measure refusals, retries and its leaderships' coming and going. | None. [We tried](patches/rates-in-doubt.patch) to copy nothing for its rate within 10 s of a neighbour's being pressed, and [took that back](bugs/pressed-trio-is-never-relieved.md). |
 
 In the simulator, with waits of 5 ms, 32 transfers had not ended after a minute. They now end, with a wait for every 8 to 32 chunks.
-
-We did not stop all copies from a pressed node. A cluster that is overloaded everywhere could then never fill the nodes that are added to relieve it. The new pieces of a hot range wait for nothing.
 
 ### Heirs
 

@@ -14,6 +14,8 @@ To stop the ticks for any absent replica would keep all ids for as long as a mac
 the plan says of those keys that a cart or a transfer can be left half done and unlisted. The command repeats that at its end. It takes no timer, and does not change what is stored.
 It errs towards saying so: also for a range that has had no write for an id window, or none since the window last changed or an earlier recovery, and for any survivor of 377cd68f in a cluster that is older than its window.
 
+A second review found that a split hid it. We had read the tick of the best replica of the range, which was by then only its left piece. It is now that of the replica from which the keys come.
+
 **What stays.** The transfer is still half done, and is not named. Once the window has passed, a transfer of 2 to a key and a plain addition of 2 leave the same bytes on every survivor. An independent review proposed two more things, which we weighed and did not build:
 
 | Idea | Why not |
@@ -21,4 +23,4 @@ It errs towards saying so: also for a range that has had no write for an id wind
 | Find the transfer in the other key's history | By default the history lasts an hour, and ids a day. So it has never got a sale whose record is forgotten. |
 | Tell an absent replica from an idle range by its heartbeats | It would only spare idle ranges the warning, at the price of writing down heartbeats. |
 
-**Test.** The scenario `known-issue-long-absent-survivor-halves-transfer` has the plan name the keys, and is expected to fail on their count. `TestAPlanNamesTheKeysWhoseLostSalesMayBeForgotten` has the edges.
+**Test.** The scenario `known-issue-long-absent-survivor-halves-transfer` has the plan name the keys, and is expected to fail on their count. `TestAPlanNamesTheKeysWhoseLostSalesMayBeForgotten` has the edges, and `TestASplitDoesNotHideThatKeysComeFromALongAbsentSurvivor` the split.

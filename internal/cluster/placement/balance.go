@@ -108,25 +108,13 @@ func gain(w Weight, times float64, gap, unit, friction Weight) (sum float64) {
 // moveGain is the gain of a move for each copy that it takes, or zero if it is uncalled for.
 //
 // A copy costs its nodes much, and for long. So only a new piece of a hot range is copied while a repair needs any of
-// those nodes, or for the sake of rates that are in doubt.
+// those nodes.
 func (b *Balancer) moveGain(w Weight, parties []Party, isScattering bool) float64 {
 	isRepairing := func(p Party) bool { return p.IsRepairing }
-	leading := b.leadingGain(w, parties)
-	switch whole := b.copyGain(w, leading, parties); {
-	case isScattering:
-		return whole
-	case b.Nodes[b.Self].IsRepairing || slices.ContainsFunc(parties, isRepairing):
+	if !isScattering && (b.Nodes[b.Self].IsRepairing || slices.ContainsFunc(parties, isRepairing)) {
 		return 0
-	case b.DoubtsRates:
-		w[Rate] = 0
-		return min(whole, b.copyGain(w, leading, parties))
-	default:
-		return whole
 	}
-}
-
-// copyGain is moveGain if nothing holds the move back, given the gain of the leadership that goes with it.
-func (b *Balancer) copyGain(w Weight, leading float64, parties []Party) float64 {
+	leading := b.leadingGain(w, parties)
 	var gap Weight
 	copies, busiest := 0.0, 0.0
 	for _, p := range parties {

@@ -179,31 +179,29 @@ func TestNothingGoesToANodeThatIsPressed(t *testing.T) {
 	}
 }
 
-func TestACopyForBalanceWaitsForRepairsAndForRatesToSettle(t *testing.T) {
-	busier, fuller := Weight{Count: 20, Rate: 9000}, Weight{Count: 40, Rate: 9000}
+func TestACopyForBalanceWaitsForRepairsButNotForAnOverloadToEnd(t *testing.T) {
 	for _, c := range []struct {
-		name            string
-		held            Weight // by n2, which alone would lose the range; the others have 20 ranges, and a rate of 2000
-		repairing       keyspace.NodeID
-		doubts, scatter bool
-		moves           bool
+		name                    string
+		repairing               keyspace.NodeID
+		pressed, scatter, moves bool
 	}{
-		{name: "for its rate", held: busier, moves: true},
-		{name: "for a rate in doubt", held: busier, doubts: true},
-		{name: "for its count, with rates in doubt", held: fuller, doubts: true, moves: true},
-		{name: "for its count, against a rate in doubt", held: Weight{Count: 40}, doubts: true},
-		{name: "while its sender repairs", held: busier, repairing: 1},
-		{name: "while its giver repairs", held: busier, repairing: 2},
-		{name: "while its taker repairs", held: busier, repairing: 4},
-		{name: "while another repairs", held: busier, repairing: 5, moves: true},
-		{name: "as a hot piece", held: busier, repairing: 2, doubts: true, scatter: true, moves: true},
+		{name: "for its rate", moves: true},
+		{name: "while its voters are pressed", pressed: true, moves: true},
+		{name: "while its sender repairs", repairing: 1},
+		{name: "while its giver repairs", repairing: 2},
+		{name: "while its taker repairs", repairing: 4},
+		{name: "while another repairs", repairing: 5, moves: true},
+		{name: "as a hot piece", repairing: 2, scatter: true, moves: true},
 	} {
 		v := viewOf(nil, Copyset{1, 2, 3}, Copyset{1, 3, 4})
 		for id, n := range v.Nodes {
 			n.Held, n.IsRepairing = Weight{Count: 20, Rate: 2000}, id == c.repairing
+			if c.pressed && id <= 3 {
+				n.Strain = Pressed
+			}
 			n.Load, _ = ParseLoad(string(n.Append(nil)))
 		}
-		v.Nodes[2].Held, v.Ranges, v.DoubtsRates = c.held, 40, c.doubts
+		v.Nodes[2].Held, v.Ranges = Weight{Count: 20, Rate: 9000}, 40 // it alone would lose the range
 		r := &Range{Descriptor: on(2, Copyset{1, 2, 3}), Weight: Weight{Count: 1, Rate: 1000}, IsScattering: c.scatter}
 		if to := NewBalancer(v).Move(r); (to != nil) != c.moves {
 			t.Errorf("%s: the range would move to %v", c.name, to)

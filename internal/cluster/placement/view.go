@@ -174,9 +174,6 @@ type View struct {
 	Nodes  map[keyspace.NodeID]*Node // itself included; of the others nothing is known
 	// IsResting says that the node has made no transfer for the sake of balance for RestsAfter.
 	IsResting bool
-	// DoubtsRates says that a node of the view has lately been Pressed. Refusals, retries and the leaderships that it
-	// has shed then decide the rates that its neighbours measure.
-	DoubtsRates bool
 }
 
 func (v *View) down(id keyspace.NodeID) bool { return v.Nodes[id] != nil && v.Nodes[id].Down }

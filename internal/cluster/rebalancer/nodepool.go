@@ -44,8 +44,6 @@ type nodePool struct {
 	rushEnds   time.Duration
 	lull       bool
 	lullEnds   time.Duration // at the latest
-
-	ratesSettleAt time.Duration // see View.DoubtsRates
 }
 
 // probed is what a distant node said of itself.
@@ -86,12 +84,6 @@ func (l *nodePool) buildView() *placement.View {
 	}
 	l.noteRate()
 	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Full: own.Full, Slow: own.Hampered(), Load: l.receiver.current}
-	for _, n := range v.Nodes { // in any order
-		if n.Strain == placement.Pressed && !n.Down {
-			l.ratesSettleAt = now + rateMemory
-		}
-	}
-	v.DoubtsRates = now < l.ratesSettleAt
 	return v
 }
 

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"sort"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -15,13 +16,15 @@ import (
 
 // beyondMend returns the keys that a plan sets back by longer than other ranges remember, in order.
 func (c *census) beyondMend(p *Plan) (spans []keyspace.Span) {
-	latest := c.latestTicks()
+	latest, tiles := c.latestTicks(), c.tiles()
 	for _, f := range p.Founded[1:] {
 		if f.Loss != LaterWrites {
 			continue
 		}
+		// The keys come from the holding of their tile. A better one of the same range may have lost them by a split.
+		i := sort.Search(len(tiles), func(i int) bool { return tiles[i].Start >= f.Range.Start })
 		// A state that has had no reading is as old as the cluster, for all that it shows.
-		if reached := cmp.Or(c.ranges[f.From].best().Ticks.Now, ticks.First); latest.MayHaveForgottenSince(reached) {
+		if reached := cmp.Or(tiles[i].Ticks.Now, ticks.First); latest.MayHaveForgottenSince(reached) {
 			spans = append(spans, f.Range.Span)
 		}
 	}

@@ -254,6 +254,18 @@ func TestAPlanNamesTheKeysWhoseLostSalesMayBeForgotten(t *testing.T) {
 	}
 }
 
+func TestASplitDoesNotHideThatKeysComeFromALongAbsentSurvivor(t *testing.T) {
+	const window = time.Hour
+	whole, left := describe(2, 2, "", "", 1, 2, 3), describe(2, 3, "", "m", 2, 4, 5)
+	f := newFleet(1, 2)
+	f.hold(1, whole, 1, 5).Ticks = ticks.Reading{Now: ticks.First.Add(window), Window: window}
+	f.hold(2, left, 1, 9).Ticks = ticks.Reading{Now: ticks.First.Add(6 * window), Window: window}
+	p, err := f.propose(Options{})
+	if err != nil || p.Plan == nil || !slices.Equal(p.BeyondMend, []keyspace.Span{{Start: "m"}}) {
+		t.Errorf("the plan is %s, and names %v", summarize(p, err), p.BeyondMend)
+	}
+}
+
 func TestNodesAreGivenUpOnlyAfterASilence(t *testing.T) {
 	for want, change := range map[time.Duration]func(*Report){
 		20 * time.Second: func(r *Report) { r.Heard = []Hearing{{Node: 2, Ago: 10 * time.Second}} },

@@ -32,7 +32,8 @@ const (
 type LinksConfig struct {
 	Runtime sched.Runtime
 	Clock   *clustertime.Clock
-	// CPUShare returns what share of the processors' time has been used since it was last called.
+	// CPUShare returns what share of the processors' time has been used since it was last called; see
+	// cpuload.Meter.ShareWithoutTenants.
 	CPUShare func() float64
 	// Nearest returns the least round trip to any neighbour.
 	Nearest func() time.Duration
@@ -53,7 +54,7 @@ type Links struct {
 	ladder ladder
 	rung   int
 	roseAt time.Duration
-	// firstBeat is kept until the node has time to spare again, since a beat lengthens the round trips that it goes by.
+	// firstBeat is kept until the node has time to spare again, since a shortage lengthens the round trips too.
 	firstBeat time.Duration
 }
 

@@ -20,7 +20,7 @@ func newBusyLinks(cpuShare float64, roundTrip time.Duration) *busyLinks {
 	l.Links = NewLinks(LinksConfig{
 		Runtime: l.rt, Clock: l.clock,
 		CPUShare: func() float64 { return l.cpuShare },
-		Nearest:  func() time.Duration { return l.roundTrip + l.Beat() }, // a probe waits for the beat too
+		Nearest:  func() time.Duration { return l.roundTrip },
 	})
 	return l
 }

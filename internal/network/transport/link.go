@@ -70,7 +70,9 @@ type link struct {
 func (l *link) send(topic peer.Topic, message []byte) bool {
 	l.mu.Lock()
 	before, idle := len(l.queue.buf), time.Duration(math.MaxInt64)
-	if before == 0 && l.lane != peer.Bulk { // whose senders wait for their own writes
+	// Nodes judge each other by how soon heartbeats are answered, and senders of bulk wait for their own writes.
+	isTimed := topic == peer.Heartbeat
+	if before == 0 && !isTimed && l.lane != peer.Bulk {
 		idle = l.network.now() - l.tookAt
 	}
 	taken := l.reachable() && len(l.queue.buf)+len(message) <= maxQueuedBytes && l.claim(topic, len(message))
@@ -82,7 +84,7 @@ func (l *link) send(topic peer.Topic, message []byte) bool {
 	l.mu.Unlock()
 	if hasOutgrownHurry { // waiting for more would save no packet
 		l.alarm.Wake()
-	} else if taken && before == 0 {
+	} else if taken && (before == 0 || isTimed) {
 		l.network.cfg.Defer(l, idle)
 	}
 	return taken

@@ -533,6 +533,10 @@ func TestALinkThatIsHeldBackGathersMessagesUntilItHasAFrameOfThem(t *testing.T) 
 	if idle := <-held; len(held) > 0 || idle > time.Since(began) {
 		t.Errorf("the link asked %d more times, and had been idle for %v", len(held), idle)
 	}
+	a.Send(2, peer.Heartbeat, nil)
+	if len(held) != 1 || <-held < time.Hour {
+		t.Error("a heartbeat waits like any other message")
+	}
 	a.Send(2, peer.Replica, numbered(3, maxHurriedBytes))
 	for i := range 3 {
 		if got := binary.LittleEndian.Uint64(b.next(t).message); got != uint64(i+1) {

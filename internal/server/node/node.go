@@ -242,7 +242,8 @@ func (n *node) becomeMember(m *core.Member) {
 		n.tokens.follow(n.runtime, m)
 	}
 	n.linkPace.Store(pace.NewLinks(pace.LinksConfig{
-		Runtime: n.runtime, Clock: m.Clock, CPUShare: cpuload.NewMeter().Share, Nearest: m.Liveness.Nearest,
+		Runtime: n.runtime, Clock: m.Clock, CPUShare: cpuload.NewMeter().ShareWithoutTenants,
+		Nearest: m.Liveness.Nearest,
 	}))
 	n.network.Start(n.port)
 	m.Rounds.Follow(cpuload.NewMeter().Share)

@@ -29,9 +29,6 @@ const (
 	// A turn should take leastTurn. On a disk whose every sync is slow it may take as long as syncsPerTurn of the log's
 	// quickest, or nearly all of it would go to that fixed cost.
 	leastTurn, syncsPerTurn = 3 * time.Millisecond, 6
-	// No disk that can carry a node writes less than leastBytesPerSecond. So a turn that was slower than that has waited
-	// for something other than its piece, such as another tenant's writes.
-	leastBytesPerSecond = 25 << 20
 
 	// A file system may discard a deleted file's blocks after the deletion has returned, and syncs wait for that too.
 	// So deletions are also spaced out. deletionBytesPerSecond is over five times what a node of the shop needs.
@@ -49,8 +46,8 @@ type FS struct {
 	// turn holds a token during a turn. Unlike a mutex it serves its waiters in order, so no writer is starved.
 	turn       chan struct{}
 	pieceBytes atomic.Int64 // changes only in a turn
-	// spellTurn is how long a turn may take while the disk is slow for some other reason, as long as the log's syncs
-	// are slow too. It fades, since large pieces can themselves keep those slow. It belongs to the turn.
+	// spellTurn is how long a turn may take while even the smallest piece takes too long, as long as the log's syncs are
+	// slow too. It fades, since large pieces can themselves keep those slow. It belongs to the turn.
 	spellTurn time.Duration
 
 	writtenBytes atomic.Uint64
@@ -149,14 +146,16 @@ func (fs *FS) syncInTurn(bytes int64, sync func() error) error {
 	began := time.Now()
 	err := sync()
 	took, piece := time.Since(began), fs.pieceBytes.Load()
-	fs.spellTurn = min(fs.spellTurn*31/32, syncsPerTurn*time.Duration(fs.lastSync.Load()))
-	switch allowed := max(leastTurn, syncsPerTurn*time.Duration(fs.quickestSync.Load()), fs.spellTurn); {
-	case took > allowed && took > timeFor(max(bytes, piece), leastBytesPerSecond):
-		// Smaller pieces would each wait as long, and flushes would fall behind until all writes stopped.
-		fs.spellTurn = 3 * took
+	fs.spellTurn = min(fs.spellTurn*63/64, syncsPerTurn*time.Duration(fs.lastSync.Load()))
+	usual := max(leastTurn, syncsPerTurn*time.Duration(fs.quickestSync.Load()))
+	switch allowed := max(usual, fs.spellTurn); {
+	case took > allowed && piece == minPieceBytes && bytes <= minPieceBytes+smallBytes:
+		// If it has waited for something else, larger pieces cost little more, and without them flushes would fall
+		// behind until all writes stopped. If the disk is only narrow, they stay within twice this one.
+		fs.spellTurn = 2 * took
 	case took > allowed:
 		fs.pieceBytes.Store(max(piece*3/4, minPieceBytes))
-	case bytes >= piece && took < allowed/2:
+	case bytes >= piece && (took < allowed/2 || allowed > usual && took < allowed*3/4):
 		fs.pieceBytes.Store(min(piece*2, maxPieceBytes))
 	case bytes >= piece:
 		fs.pieceBytes.Store(min(piece*9/8, maxPieceBytes))

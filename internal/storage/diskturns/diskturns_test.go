@@ -144,6 +144,21 @@ func TestBulkWorkGoesOnWhileEverySyncIsSlow(t *testing.T) {
 	})
 }
 
+func TestPiecesShrinkWhenTheDiskBecomesNarrow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const narrow = 8 << 20
+		d := &device{FS: vfs.NewMem(), fixed: 200 * time.Microsecond, bytesPerSecond: 2 << 30}
+		fs := New(d)
+		race(fs, "", 5)
+		d.bytesPerSecond = narrow
+		race(fs, "", 2) // in which the pieces shrink
+		syncs, _ := race(fs, "", 2)
+		if slowest := syncs[len(syncs)-1]; slowest > timeFor(3*minPieceBytes, narrow) {
+			t.Errorf("a sync of the log took %v", slowest)
+		}
+	})
+}
+
 func TestAFileWithAnotherNameIsNotOverwritten(t *testing.T) {
 	t.Chdir(t.TempDir())
 	must(0, errors.Join(os.WriteFile("spare", []byte("old"), 0o600), os.Link("spare", "copy")))

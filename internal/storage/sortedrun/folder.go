@@ -290,7 +290,8 @@ func (f *Folder) Sweep() error {
 	return f.spares.Sweep()
 }
 
-// Close closes the open files, and gives back the folder's part of the buffer pool.
+// Close closes the open files, and gives back the folder's part of the buffer pool. It deletes the spares, since a
+// folder that is then opened for a salvage could not tell them from files that are needed.
 func (f *Folder) Close() {
 	f.mu.Lock()
 	f.closed = true
@@ -301,4 +302,6 @@ func (f *Folder) Close() {
 	f.dropStacks()
 	f.mu.Unlock()
 	f.SetUses(nil, nil)
+	f.spares.SetLimit(0)
+	_ = f.spares.Sweep() // OpenFolder deletes any that are left
 }

@@ -40,3 +40,16 @@ func TestALookUpWhoseFileIsOverwrittenFindsItDeletedAndNotDamaged(t *testing.T) 
 		t.Errorf("the new run should have taken the old one's file, and the folder has %q", files)
 	}
 }
+
+func TestAClosedFolderHasNoSpares(t *testing.T) {
+	d := disk.New()
+	f, _, err := OpenFolder(d.Mount(nil), "/runs", roomy, nil)
+	must(t, err)
+	f.KeepSpares(1 << 20)
+	write(t, f, numbered(500)).Unref()
+	must(t, f.Sweep())
+	kept := len(d.Files())
+	if f.Close(); kept != 1 || len(d.Files()) != 0 {
+		t.Errorf("of %d spares, %q are left", kept, d.Files())
+	}
+}

@@ -44,6 +44,9 @@ func parseStat(stat string, allowed func(cpu int) bool) (u usage) {
 			if u.all += ticks; i != idle && i != ioWait {
 				u.busy += ticks
 			}
+			if i == steal {
+				u.stolen += ticks
+			}
 		}
 	}
 	return u
