@@ -144,6 +144,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Across regions the void audit was the generator's, a failover had two bugs, and writes still miss their p99](the-tail-across-regions.md) | We expected the slow commands to be only the callers' pauses. |
 | [A sale holds 18,750 carts a second; many clients and a shop without a rule miss their goals](other-traffic.md) | Profile-guided optimisation showed no gain. |
 | [Single holds reach 450,000 commands a second, a day's names cost a fifth more CPU, and a shop without a rule holds 8,000 to 10,000 carts](the-remaining-goals.md) | We began the trials with a day's names at too high a rate, so none held. |
+| [Without a rule, a cart's twelve writes cost the CPU, and no order of work helps](many-ranges.md) | We took Raft's machinery for the cost, and then priority for the cure. |
 | [A held row gets a short form, and a table of recent keys names a key's run](recent-keys.md) | We aimed to halve the cost of storage, and took off a fifth to a third, mostly by the short form. |
 | [A cart's history takes 393 bytes, and two fifths of those are random names](history-is-mostly-names.md) | We expected the lines' changes to be most of the waste. The records' were. |
 | [With a range for each store, backups and rebuilds are faster, and imports are up to a fifth slower](bulk-work-in-large-ranges.md) | We tried a wider fan-in for rows that nobody looks up. Every load looks one up. |
