@@ -139,7 +139,8 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Beside carts at 60% of the held rate, only growth turned shoppers away](faults-with-carts.md) | A learner was given its range before it had applied its log. Catching up is what is slow now. |
 | [At full size, crashes cost nothing, but a hurried roll turns shoppers away](faults-at-full-size.md) | We thought that the rate would decide what a planned stop costs. It is whether the other nodes are warm. |
 | [A cart costs the same on 24 servers as on six, but more commands are given up](flat-cost.md) | We expected the busiest node's cores to give out. Nodes refused while their hosts took time away. |
-| [The whole shop by carts is sized and rehearsed, and twelve shared machines miss its goals](the-whole-shop-by-carts.md) | We expected under 1 command in 10,000 to be given up while nothing happened. It was 142. |
+| [The whole shop by carts gives no wrong answer, and misses its goals for commands given up](the-whole-shop-by-carts.md) | We rehearsed on twelve machines, where nearly all nodes are neighbours. The worst bug needed some that are not. |
+| [A node that is short of processor time gives its links a beat](links-on-the-beat.md) | We expected a beat of 3 ms to add 5 to 15 ms to a write. The shorter queues gave it all back. |
 | [Regions hold on real links, and miss their goals for the tail](regions-on-real-links.md) | We expected 1% of lost packets to starve the links. Under BBR they carried the rate. |
 | [Across regions the void audit was the generator's, a failover had two bugs, and writes still miss their p99](the-tail-across-regions.md) | We expected the slow commands to be only the callers' pauses. |
 | [A sale holds 18,750 carts a second; many clients and a shop without a rule miss their goals](other-traffic.md) | Profile-guided optimisation showed no gain. |
@@ -151,6 +152,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A long `STOCK.MGET` first tries all its keys at once, without flights](glancing-at-many-keys.md) | Each key had counted as a command, so we did not see that rounds were slowing the callers. |
 | [A snapshot carries a range's files as they are](snapshots-by-files.md) | We had feared that it would take two mechanisms. |
 | [A long replay races a snapshot](shortcuts.md) | We had concluded that snapshots were no quicker. They were only waiting. |
+| [A rebuild waits once a millisecond and has a dozen heirs, and an audit of carts is no traffic](rebuilds-and-audits-at-scale.md) | We blamed the steps of a move, and then the disk. The workers were making way for others. |
 
 ## Overload and memory
 
@@ -167,6 +169,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A node refuses only while it has other work, and a busy range returns to its fast path](refusing-without-idling.md) | We steered two queues with one limit, by a wait that refusing does not shorten. |
 | [Chores take what callers leave of a node](chores.md) | We took an import for the cause of a stall that came from the export before it. |
 | [Bulk writes take turns at the disk](stalls.md) | We believed that starting each write-back early kept the log's syncs short. Nothing waited for it. |
+| [New files overwrite deleted ones, since the log waited behind their discards](bytes-and-syncs.md) | We set out to cut 7.4 KB a cart. The disk got a third of that, and it was the deleting that hurt. |
 | [An overloaded node takes only what its followers can apply](admitting-carts.md) | Short turns for followers looked like a gain of a quarter, and were a loan. |
 | [An overloaded node refuses at its ports, keeps its batches large, and gives followers longer turns](refusing-at-the-door.md) | We had taken fewer calls to leave the followers time. Small batches cost as much, and freed next to nothing. |
 | [A node works off the arrears of a pause, and its neighbours allow for it](a-pause-is-no-overload.md) | We had guessed that admission could be mended alone. Elections handed it surges. |

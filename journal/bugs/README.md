@@ -698,11 +698,13 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [In a large cluster, a crowded link passed for dead, and every node gave up its leaderships](crowded-link-passes-for-dead.md)
 - [A client whose deadlines passed on the way made idle nodes count as overloaded](hasty-client-overloads-idle-nodes.md)
 - [A node that was late with its probes campaigned thousands of times a second](late-node-campaigns-without-end.md)
 - [A node that was elected while it replayed the endings of carts kept those ranges (open)](replaying-leader-keeps-its-ranges.md)
 - [A restore straight after `larch init` is sometimes refused (open)](restore-after-init-is-refused.md)
 - [A hold's expiry reached the feed up to 50 s late, behind a longer hold on its key](short-hold-expiry-waits-for-longer-hold.md)
+- [A spell of slow syncs starved the flushes, until all writes stopped](slow-syncs-starve-flushes.md)
 - [`verify` left most cores idle, and an export at the peak outlasted the history](verify-leaves-cores-idle.md)
 - [A node that replayed the endings of long carts took twice its memory](replayed-endings-overrun-memory.md)
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
@@ -792,6 +794,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [The delays of many merges added up](merges-add-up-to-late-holds.md)
 - [Two bad sectors stopped every range](unreadable-pages-stop-cluster.md)
 - [A refused offer threw away snapshots that were about to resume](refused-offer-drops-snapshots.md)
+- [`larch verify` moved leaderships and split ranges](verify-moves-and-splits-ranges.md)
 - [A brief network partition restarted a rebuild](brief-cuts-restart-rebuild.md)
 - [A follower in another region caught up slowly](distant-follower-catches-up-slowly.md)
 - [A transfer that was answered `STALE` was made afterwards](stale-cart-is-carried-out.md)

@@ -29,6 +29,7 @@ func (g gauges) Collect(series chan<- prometheus.Metric) {
 	out.gauge("budget_used_bytes", "Memory that is claimed for requests and replies.", int64(b.Used()))
 	out.gauge("budget_bytes", "Memory that can be claimed for requests and replies.", int64(b.Limit()))
 	out.gauge("budget_waiting", "Large requests and replies that wait for memory.", int64(b.Waiting()))
+	out.seconds("link_beat_seconds", "Time between a busy link's writes to another node, or zero.", g.node.linkPace.Load().Beat())
 	out.seconds("round_period_seconds", "Time between rounds, or zero while there is CPU to spare.", g.member.Rounds.Period())
 	g.problems(out)
 	g.host(out)
@@ -75,6 +76,7 @@ func (g gauges) host(out scrape) {
 	out.counter("lookups_total", lookups, "outcome", "store", h.PageReads)
 
 	out.total("disk_reads_total", "Reads of the store that the page cache could not serve, those of compactions included.", h.DiskReads)
+	out.total("disk_written_bytes_total", "Bytes written to the files of the data folder.", g.node.disk.WrittenBytes())
 
 	const served = "Commands that reached this node as their range's leader."
 	out.counter("commands_total", served, "kind", "read", h.Reads)

@@ -11,7 +11,9 @@ package diskturns
 
 import (
 	"cmp"
+	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +29,9 @@ const (
 	// A turn should take leastTurn. On a disk whose every sync is slow it may take as long as syncsPerTurn of the log's
 	// quickest, or nearly all of it would go to that fixed cost.
 	leastTurn, syncsPerTurn = 3 * time.Millisecond, 6
+	// No disk that can carry a node writes less than leastBytesPerSecond. So a turn that was slower than that has waited
+	// for something other than its piece, such as another tenant's writes.
+	leastBytesPerSecond = 25 << 20
 
 	// A file system may discard a deleted file's blocks after the deletion has returned, and syncs wait for that too.
 	// So deletions are also spaced out. deletionBytesPerSecond is over five times what a node of the shop needs.
@@ -45,7 +50,9 @@ type FS struct {
 	turn       chan struct{}
 	pieceBytes atomic.Int64 // changes only in a turn
 
-	// The log's writer sets these.
+	writtenBytes atomic.Uint64
+
+	// The log's writer sets these, and a turn may raise the second.
 	logSyncedAt  atomic.Int64 // since began, or zero
 	quickestSync atomic.Int64 // lately, or zero
 }
@@ -60,6 +67,10 @@ func New(fs vfs.FS) *FS {
 // Unwrap implements vfs.FS.
 func (fs *FS) Unwrap() vfs.FS { return fs.FS }
 
+// WrittenBytes counts what has been written to files. The kernel's own count for the process can be ten times too high,
+// since it takes each write to the log for one of the whole folio that caches it.
+func (fs *FS) WrittenBytes() uint64 { return fs.writtenBytes.Load() }
+
 // Create implements vfs.FS.
 func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
@@ -67,6 +78,33 @@ func (fs *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 		return nil, err
 	}
 	return &bulkFile{File: f, fs: fs}, nil
+}
+
+// ReuseForWrite implements vfs.FS. A file that has another name too is somebody's copy, and is not overwritten.
+func (fs *FS) ReuseForWrite(oldName, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if hasOtherNames(oldName) {
+		if err := fs.FS.Remove(oldName); err != nil {
+			return nil, err
+		}
+		return fs.Create(name, category)
+	}
+	f, err := fs.FS.ReuseForWrite(oldName, name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &bulkFile{File: f, fs: fs}, nil
+}
+
+func hasOtherNames(name string) bool {
+	var info syscall.Stat_t
+	return syscall.Stat(name, &info) == nil && info.Nlink > 1
+}
+
+// Truncate implements spares.Truncater. It frees blocks, as a deletion does, and so takes a turn.
+func (fs *FS) Truncate(name string, bytes int64) error {
+	fs.turn <- struct{}{}
+	defer func() { <-fs.turn }()
+	return os.Truncate(name, bytes)
 }
 
 // OpenReadWrite implements vfs.FS.
@@ -87,8 +125,12 @@ func (fs *FS) Remove(name string) error {
 	fs.turn <- struct{}{}
 	err = fs.FS.Remove(name)
 	<-fs.turn
-	time.Sleep(min(time.Duration(float64(info.Size())/deletionBytesPerSecond*float64(time.Second)), maxDeletionPause))
+	time.Sleep(min(timeFor(info.Size(), deletionBytesPerSecond), maxDeletionPause))
 	return err
+}
+
+func timeFor(bytes int64, bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(bytes) / bytesPerSecond * float64(time.Second))
 }
 
 func (fs *FS) logIsActive() bool {
@@ -104,8 +146,14 @@ func (fs *FS) syncInTurn(bytes int64, sync func() error) error {
 	err := sync()
 	took, piece := time.Since(began), fs.pieceBytes.Load()
 	switch allowed := max(leastTurn, syncsPerTurn*time.Duration(fs.quickestSync.Load())); {
+	case took > allowed && took > timeFor(max(bytes, piece), leastBytesPerSecond):
+		// Smaller pieces would each wait as long, and flushes would fall behind until all writes stopped. So the wait
+		// counts as the cost of any sync, until the log has a quicker one.
+		fs.quickestSync.Store(int64(took / 2))
 	case took > allowed:
 		fs.pieceBytes.Store(max(piece*3/4, minPieceBytes))
+	case bytes >= piece && took < allowed/2:
+		fs.pieceBytes.Store(min(piece*2, maxPieceBytes))
 	case bytes >= piece:
 		fs.pieceBytes.Store(min(piece*9/8, maxPieceBytes))
 	}
@@ -126,6 +174,7 @@ func (f *bulkFile) Write(p []byte) (written int, err error) {
 		var n int
 		n, err = f.File.Write(p[:min(len(p), minPieceBytes)])
 		p, written, f.unsynced = p[n:], written+n, f.unsynced+int64(n)
+		f.fs.writtenBytes.Add(uint64(n))
 		if err == nil && f.unsynced >= f.fs.pieceBytes.Load() {
 			_ = f.SyncData() // the writer learns of a failure at its own sync, as it would have without this one
 		}
@@ -156,6 +205,14 @@ func (f *bulkFile) sync(sync func() error) error {
 type logFile struct {
 	vfs.File
 	fs *FS
+}
+
+// WriteAt also counts the earlier part of the first block, which the disk is given again.
+func (f logFile) WriteAt(p []byte, offset int64) (int, error) {
+	const blockBytes = 4 << 10
+	n, err := f.File.WriteAt(p, offset)
+	f.fs.writtenBytes.Add(uint64(offset%blockBytes) + uint64(n))
+	return n, err
 }
 
 func (f logFile) SyncData() error {
