@@ -5,7 +5,7 @@ We took the cause for the machinery of many thinly loaded Raft groups. It is not
 
 The *quiet* runs had a 32-core AMD EPYC VM to themselves, with 520 ranges, 48 clients and 20 million rows. The *half-scale* runs had nodes of two cores, 260 ranges and 24 clients, on a machine that others used.
 All had a long run's carts open. Variants were switched every 3 s within one trial, and the first second of each turn was dropped. A variant's latencies are the medians of its seconds' p50 and p99, over all writes.
-Differences of under a fifth are within the noise of that method. These trials were stopped before their audits.
+Differences of under a fifth are within the noise of that method. These trials were stopped before their audits. The patches were made near 8cc358bf.
 
 ## What a cart takes
 
@@ -95,7 +95,7 @@ By those figures they save about 4% of the CPU together. That is less than our t
 | A quicker spell, at 6,500: at once | 7.1 / 14.8 | 689 | 2,140; 17,100; 18,100 |
 | With the next round | 8.1 / 18.9 | 678 | 870; 7,500; 15,000 |
 
-It more than halves the messages and syncs, and costs a millisecond or more where there was time to spare. It should gain most where packets are dear, as on [machines that spend a core on their tunnel](the-whole-shop-by-carts.md#where-the-time-goes). We had no such run.
+It more than halves the messages and syncs, and costs a millisecond or more where there was time to spare. It should gain most where packets are dear, as on [machines that spend a core on their tunnel](the-whole-shop-by-carts.md#where-the-time-goes). We had no such run, and [a beat for the links](links-on-the-beat.md) now serves those machines. A third run, on a real disk, was spoiled by other work.
 
 ## What stands in the way
 
