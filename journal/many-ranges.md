@@ -60,7 +60,22 @@ So latency follows from how little time the fixed work leaves, whatever the orde
 | A follower copies the entries that it holds out of the log's ring at once | They wait up to 2 s for the leader's save, and the ring had lost them. Loading fell from 1.7 and 2.9% of a node's CPU to 0.5%. |
 | A follower yields after 0.2 ms, and not after each stretch of 13 writes | With 14, 23, 33 and 41 writes between yields, chosen at random in one run, a write took 5.9, 5.4, 5.0 and 4.8 µs. |
 
-By those figures they save about 4% of the CPU together. That is less than our trials can show in latency, and we made no comparison of whole builds on a quiet machine.
+Together they took 6% off the CPU and 17% off the p99 of reserves, and cost a store in one range nothing. These are three quiet runs in turn with 8cc358bf, in which no answer was wrong. The carts were young, which flatters both builds.
+
+```sh
+shop="larch bench --local --memory 4GiB --profile larchmont --keys 20000000 --time-scale 60 --id-window 10m --fill none --warmup 8s --duration 12s"
+$shop --ranges 520 --rate 12000
+$shop --rate 27000
+```
+
+| | CPU, µs a cart | The p99 of reserves, ms | Of commits |
+|---|---|---|---|
+| 520 ranges, before | 773, 793, 783 | 26.2, 27.5, 30.5 | 23.7, 23.9, 25.6 |
+| After | 739, 760, 720 | 22.7, 22.5, 22.9 | 17.8, 18.8, 20.2 |
+| Stores kept together, before | 276, 284, 282 | 15.3, 12.2, 12.2 | 12.3, 12.1, 12.5 |
+| After | 286, 282, 277 | 12.0, 12.4, 11.6 | 12.4, 11.8, 11.6 |
+
+So 12,000 carts a second still miss, by 3 ms.
 
 ## What lost
 
