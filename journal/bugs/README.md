@@ -698,11 +698,14 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 
 ## Mended since 377cd68f
 
+- [With a beat on their links, healthy nodes said that they were pressed](beat-makes-nodes-look-pressed.md)
 - [In a large cluster, a crowded link passed for dead, and every node gave up its leaderships](crowded-link-passes-for-dead.md)
 - [A client whose deadlines passed on the way made idle nodes count as overloaded](hasty-client-overloads-idle-nodes.md)
 - [A node that was late with its probes campaigned thousands of times a second](late-node-campaigns-without-end.md)
+- [Three overloaded nodes were never relieved by three idle ones](pressed-trio-is-never-relieved.md)
 - [A node that was elected while it replayed the endings of carts kept those ranges (open)](replaying-leader-keeps-its-ranges.md)
 - [A restore straight after `larch init` is sometimes refused (open)](restore-after-init-is-refused.md)
+- [A node that repaired a damaged page kept its spare files until its next restart](salvage-strands-spares.md)
 - [A hold's expiry reached the feed up to 50 s late, behind a longer hold on its key](short-hold-expiry-waits-for-longer-hold.md)
 - [A spell of slow syncs starved the flushes, until all writes stopped](slow-syncs-starve-flushes.md)
 - [`verify` left most cores idle, and an export at the peak outlasted the history](verify-leaves-cores-idle.md)
