@@ -146,16 +146,15 @@ func (fs *FS) syncInTurn(bytes int64, sync func() error) error {
 	began := time.Now()
 	err := sync()
 	took, piece := time.Since(began), fs.pieceBytes.Load()
-	fs.spellTurn = min(fs.spellTurn*63/64, syncsPerTurn*time.Duration(fs.lastSync.Load()))
-	usual := max(leastTurn, syncsPerTurn*time.Duration(fs.quickestSync.Load()))
-	switch allowed := max(usual, fs.spellTurn); {
+	fs.spellTurn = min(fs.spellTurn*31/32, syncsPerTurn*time.Duration(fs.lastSync.Load()))
+	switch allowed := max(leastTurn, syncsPerTurn*time.Duration(fs.quickestSync.Load()), fs.spellTurn); {
 	case took > allowed && piece == minPieceBytes && bytes <= minPieceBytes+smallBytes:
 		// If it has waited for something else, larger pieces cost little more, and without them flushes would fall
-		// behind until all writes stopped. If the disk is only narrow, they stay within twice this one.
-		fs.spellTurn = 2 * took
+		// behind until all writes stopped. If the disk is only narrow, they stay within three times this one.
+		fs.spellTurn = 3 * took
 	case took > allowed:
 		fs.pieceBytes.Store(max(piece*3/4, minPieceBytes))
-	case bytes >= piece && (took < allowed/2 || allowed > usual && took < allowed*3/4):
+	case bytes >= piece && took < allowed/2:
 		fs.pieceBytes.Store(min(piece*2, maxPieceBytes))
 	case bytes >= piece:
 		fs.pieceBytes.Store(min(piece*9/8, maxPieceBytes))

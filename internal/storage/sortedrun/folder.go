@@ -69,7 +69,7 @@ type Folder struct {
 // OpenFolder opens or creates a folder, and returns the named runs, each with one reference.
 // It fails if one of them is missing, and otherwise deletes all others.
 func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
-	f, runs, err := SalvageFolder(fs, dir, limits, named)
+	f, runs, err := adoptFolder(fs, dir, limits, named)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,8 +89,17 @@ func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) 
 	return f, runs, err
 }
 
-// SalvageFolder is OpenFolder for a folder that has lost files. It checks none, and deletes none.
+// SalvageFolder is OpenFolder for a folder that may have lost files. If it has, it is opened all the same, and nothing
+// is deleted.
 func SalvageFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
+	if f, runs, err := OpenFolder(fs, dir, limits, named); err == nil {
+		return f, runs, nil
+	}
+	return adoptFolder(fs, dir, limits, named)
+}
+
+// adoptFolder checks no file, and deletes none.
+func adoptFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
 	f := &Folder{fs: fs, dir: dir, pool: limits.Pool, recycler: limits.Recycler, maxDescriptors: limits.Files}
 	f.spares = spares.NewShelf(fs)
 	runs := map[uint64]*Run{}
@@ -290,8 +299,7 @@ func (f *Folder) Sweep() error {
 	return f.spares.Sweep()
 }
 
-// Close closes the open files, and gives back the folder's part of the buffer pool. It deletes the spares, since a
-// folder that is then opened for a salvage could not tell them from files that are needed.
+// Close closes the open files, and gives back the folder's part of the buffer pool.
 func (f *Folder) Close() {
 	f.mu.Lock()
 	f.closed = true
@@ -302,6 +310,4 @@ func (f *Folder) Close() {
 	f.dropStacks()
 	f.mu.Unlock()
 	f.SetUses(nil, nil)
-	f.spares.SetLimit(0)
-	_ = f.spares.Sweep() // OpenFolder deletes any that are left
 }

@@ -41,15 +41,21 @@ func TestALookUpWhoseFileIsOverwrittenFindsItDeletedAndNotDamaged(t *testing.T) 
 	}
 }
 
-func TestAClosedFolderHasNoSpares(t *testing.T) {
-	d := disk.New()
-	f, _, err := OpenFolder(d.Mount(nil), "/runs", roomy, nil)
-	must(t, err)
-	f.KeepSpares(1 << 20)
-	write(t, f, numbered(500)).Unref()
-	must(t, f.Sweep())
-	kept := len(d.Files())
-	if f.Close(); kept != 1 || len(d.Files()) != 0 {
-		t.Errorf("of %d spares, %q are left", kept, d.Files())
+func TestASalvageDeletesSparesUnlessAFileIsLost(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		d := disk.New()
+		f, _, err := OpenFolder(d.Mount(nil), "/runs", roomy, nil)
+		must(t, err)
+		f.KeepSpares(1 << 20)
+		needed := write(t, f, numbered(100))
+		write(t, f, numbered(500)).Unref()
+		must(t, f.Sweep())
+		named, want := map[uint64]Summary{needed.Number: needed.Summary}, 1
+		if isLost {
+			named[99], want = needed.Summary, 2
+		}
+		if _, _, err := SalvageFolder(d.Mount(nil), "/runs", roomy, named); err != nil || len(d.Files()) != want {
+			t.Errorf("with a file lost (%v), the salvage gives %v and leaves %q", isLost, err, d.Files())
+		}
 	}
 }
