@@ -110,7 +110,7 @@ So 12,000 carts a second still miss, by 3 ms.
 | A quicker spell, at 6,500: at once | 7.1 / 14.8 | 689 | 2,140; 17,100; 18,100 |
 | With the next round | 8.1 / 18.9 | 678 | 870; 7,500; 15,000 |
 
-It more than halves the messages and syncs, and costs a millisecond or more where there was time to spare. It should gain most where packets are dear, as on [machines that spend a core on their tunnel](the-whole-shop-by-carts.md#where-the-time-goes). We had no such run, and [a beat for the links](links-on-the-beat.md) now serves those machines. A third run, on a real disk, was spoiled by other work.
+It more than halves the messages and syncs, and costs a millisecond or more where there was time to spare. It should gain most where packets are dear, as on [machines that spend a core on their tunnel](the-whole-shop-by-carts.md#where-the-time-went). We had no such run, and [a beat for the links](links-on-the-beat.md) now serves those machines. A third run, on a real disk, was spoiled by other work.
 
 ## What stands in the way
 

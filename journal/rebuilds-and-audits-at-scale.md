@@ -3,7 +3,7 @@
 ## The problem
 
 A dead machine of the whole shop should be rebuilt in 60 s, and `larch verify` should end in 260. [On twelve VMs](the-whole-shop-by-carts.md) a rebuild of 1,057 small replicas took 55 s, and `verify` 162 s.
-On sixty, a rebuild of 986 replicas and 16 GB took 150 s, under traffic. This page traces those runs from their counters and stacks. **None of its changes has been run on VMs.**
+On sixty, a rebuild of 986 replicas and 16 GB took 150 s, under traffic. This page traces those runs from their counters and stacks. No rebuild has been run on VMs since its changes.
 
 ## Rebuilding: where the time went
 
@@ -76,7 +76,7 @@ No answer was wrong, and no command was refused or given up.
 
 **We could not show what making way less often gains by itself.** On five nodes, where there is only one heir, three pairs of single runs took as long for a MiB, or longer. The receiver's processor or its floor of chores was the limit there.
 Its samples that were making way fell from 20 to 8 in one pair, and from 15 to 1 in another. So the table probably shows the heirs and the balancing, and that cure rests on the VMs' stacks and the simulator.
-The rule on rates has only a test of its own. No local run had nodes that were pressed.
+The fourth was the rule on rates. No node was pressed in these runs, so it did nothing.
 
 ## The audit of carts
 
@@ -85,7 +85,7 @@ Checksums take 31 ns a row (`BenchmarkChecksum`), or 56 s of one core. So neithe
 
 | What we saw | Cause | Cure |
 |---|---|---|
-| Each leader had one page under way, of two round trips to the slowest node, or six under traffic. | One loop for each leader | Two pages for each core. A node that has callers works on two in all. |
+| Each leader had one page under way, of two round trips to the slowest node, or six under traffic. | One loop for each leader | Two pages at once. We first took two for each core of a node without callers, which [had a quiet shop's writes refused](bugs/verify-refuses-quiet-callers.md). |
 | The twelve had 2,700 elections in 12 s. On four local nodes, one audit moved 550 leaderships, copied 56 replicas and split about 50 ranges. | Its reads counted as traffic. They also made the node pace its chores as if it had callers. | They are not counted. The same audit moves and splits nothing. |
 | By reading, a page that failed put off the rest of its leader's ranges until all other leaders had ended. | The node was taken for dead. | Each of 16 lanes ends at its own first failure. |
 | By reading, each line that was to be checked again cost a pass over all ranges. | | A binary search |
@@ -97,7 +97,7 @@ Every line is still compared from both sides, by the same reads. We did not buil
 | Six nodes, 700 ranges and 637,000 lines, in turn on that quiet VM | Over about 25, three times | 12.8, 12.7, 12.3 |
 | Three nodes, 350 ranges and 318,000 lines, once on six shared cores | 28.2 | 12.7 |
 
-The times are of all of `verify`. In the first row we had allowed a run only 70 s, of which making the carts takes about 43, and the earlier build never ended. The cures were not timed apart, or under traffic.
+The times are of all of `verify`. In the first row we had allowed a run only 70 s, of which making the carts takes about 43, and the earlier build never ended. The cures were not timed apart, or under traffic, and these runs had two pages for each core.
 
 ## A long absence
 
@@ -116,4 +116,4 @@ That supports the earlier guess. [Its cure](shortcuts.md#the-replay-begins-at-th
 
 - **Only a leader sends.** The busiest sender bounds the whole shop's rebuild at about 42 s, and a starved one at far more. The range's other survivor could send as well.
 - **A whole store goes alone.** It fills its sender's budget of 512 MiB, and one such stream made 40 MB a second on the VMs. We could not tell whether that was their tunnel.
-- **A checksum waits for the slowest replica.** `verify` of full machines has not been timed since its requests were made to overlap.
+- **A checksum waits for the slowest replica.** On the sixty VMs, `verify` took 244 s, of which over 100 went to one starved machine.

@@ -8,4 +8,4 @@
 
 **Fix.** [That rule](../patches/rates-in-doubt.patch) is gone. It had a timer of its own, and its gain had never been measured.
 
-**Test.** `TestACopyForBalanceWaitsForRepairsButNotForAnOverloadToEnd`.
+**Test.** `TestACopyForBalanceWaitsForRepairsButNotForAnOverloadToEnd` covers the balancer's part. Only the review's script has shown the whole.

@@ -18,9 +18,9 @@ import (
 
 // To audit or to mend, a node asks others, since only a node may read a line or mend one.
 
-// A page of an audit spends most of its time waiting for other nodes, and has some megabytes of reads under way.
-// So a node works on auditPagesPerCore for each core, or on auditPagesBesideCallers in all, lest those be crowded out.
-const auditPagesPerCore, auditPagesBesideCallers = 2, 2
+// auditPagesAtOnce is on how many pages of an audit a node works. Each spends most of its time waiting for other nodes,
+// but has some megabytes of reads under way there. Any more of those have callers refused, however few they are.
+const auditPagesAtOnce = 2
 
 func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditRequest) (*adminpb.CartAuditReply, error) {
 	m, err := member(ctx, s.Core)
@@ -29,20 +29,17 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 	}
 	from := carts.Cursor{Key: string(request.Start), Name: string(request.Name)}
 	page := cartaudit.Request{From: from, End: string(request.End), SalesSince: command.LogicalTime(request.SalesSince)}
-	budget, places := m.Host.Chores(), int64(1)
-	if budget.HasCallers() {
-		places = auditPagesPerCore * int64(s.Cores) / auditPagesBesideCallers
-	}
-	if err := s.auditing.Acquire(ctx, places); err != nil {
+	if err := s.auditing.Acquire(ctx, 1); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
 	var found cartaudit.Findings
 	err = await(ctx, func(done func(error)) {
+		budget := m.Host.Chores()
 		budget.Await(chores.Verify, chores.Cost{}, func() {
 			began := time.Now()
 			cartaudit.Run(m.Router, page, func(f cartaudit.Findings, err error) {
 				budget.Charge(chores.Verify, chores.Cost{Time: time.Since(began)})
-				s.auditing.Release(places)
+				s.auditing.Release(1)
 				found = f
 				done(err)
 			})

@@ -40,7 +40,6 @@ import (
 // Node is what the services need of the node that they run on.
 type Node struct {
 	Core       *core.Core
-	Cores      int       // that it may use
 	Resp, HTTP string    // its other addresses
 	Version    string    // of its binary
 	Began      time.Time // the process
@@ -59,7 +58,7 @@ type Node struct {
 func Register(server grpc.ServiceRegistrar, n Node) {
 	adminpb.RegisterAdminServer(server, service{
 		Node: n, images: new(openImages), transfers: new(transfers), listing: new(sync.Mutex), process: rand.Uint64() | 1,
-		auditing: semaphore.NewWeighted(auditPagesPerCore * int64(n.Cores)),
+		auditing: semaphore.NewWeighted(auditPagesAtOnce),
 	})
 	adminpb.RegisterMembershipServer(server, membership{core: n.Core})
 }

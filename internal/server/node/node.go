@@ -279,7 +279,7 @@ func (n *node) serve() {
 	n.registerHealth()
 	admin.Register(n.grpc, admin.Node{
 		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http),
-		Problems: &n.problems, IDs: &n.ids, Version: n.cfg.Version, Cores: max(1, n.cfg.Host.Cores),
+		Problems: &n.problems, IDs: &n.ids, Version: n.cfg.Version,
 		Began: n.tenure.began, MovedFrom: n.tenure.movedFrom, MayFound: n.mayFound,
 		Ready: func() bool { return n.unready() == nil }, Traffic: console.NewMeter(n.runtime, n.metrics.latencies).Report,
 		Tokens: n.tokens.report,
