@@ -701,6 +701,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [With a beat on their links, healthy nodes said that they were pressed](beat-makes-nodes-look-pressed.md)
 - [In a large cluster, a crowded link passed for dead, and every node gave up its leaderships](crowded-link-passes-for-dead.md)
 - [A client whose deadlines passed on the way made idle nodes count as overloaded](hasty-client-overloads-idle-nodes.md)
+- [A hot key whose commands are costly lowers its leader's capacity for minutes (open)](hot-key-lowers-capacities.md)
 - [A node that was late with its probes campaigned thousands of times a second](late-node-campaigns-without-end.md)
 - [Three overloaded nodes were never relieved by three idle ones](pressed-trio-is-never-relieved.md)
 - [A node that was elected while it replayed the endings of carts kept those ranges (open)](replaying-leader-keeps-its-ranges.md)
@@ -740,6 +741,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [The packages wrote to another cluster whose node shared a name with their own](stranger-in-a-name-misleads-packages.md)
 - [With TLS, a name whose first address refused crashed Node.js](tls-with-two-addresses-crashes-node-js.md)
 - [A roll mended an old recovery unasked, and lowered a right stock-take](upgrade-mends-over-stock-take.md)
+- [`larch verify` had a quiet shop's writes refused](verify-refuses-quiet-callers.md)
 - [The wait passed while ranges had no copy in the second region](wait-passes-with-one-region.md)
 - [The admin client judged a removal by a part of the fleet](client-judges-part-of-fleet.md)
 - [The survival of a zone was one flag for the whole fleet](zone-survival-was-one-flag.md)
