@@ -152,7 +152,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A long `STOCK.MGET` first tries all its keys at once, without flights](glancing-at-many-keys.md) | Each key had counted as a command, so we did not see that rounds were slowing the callers. |
 | [A snapshot carries a range's files as they are](snapshots-by-files.md) | We had feared that it would take two mechanisms. |
 | [A long replay races a snapshot](shortcuts.md) | We had concluded that snapshots were no quicker. They were only waiting. |
-| [A rebuild waits once a millisecond and has a dozen heirs, and an audit of carts is no traffic](rebuilds-and-audits-at-scale.md) | We blamed the steps of a move, and then the disk. The workers were making way for others. |
+| [A rebuild waits once a millisecond and has a dozen heirs, and an audit of carts moves no range](rebuilds-and-audits-at-scale.md) | We blamed the steps of a move, and then the disk. The workers were making way for others. |
 
 ## Overload and memory
 

@@ -1,4 +1,4 @@
-# A rebuild waits once a millisecond and has a dozen heirs, and an audit of carts is no traffic
+# A rebuild waits once a millisecond and has a dozen heirs, and an audit of carts moves no range
 
 ## The problem
 
@@ -85,10 +85,8 @@ Checksums take 31 ns a row (`BenchmarkChecksum`), or 56 s of one core. So neithe
 
 | What we saw | Cause | Cure |
 |---|---|---|
-| Each leader had one page under way, of two round trips to the slowest node, or six under traffic. | One loop for each leader | Two pages at once. We first took two for each core of a node without callers, which [had a quiet shop's writes refused](bugs/verify-refuses-quiet-callers.md). |
-| The twelve had 2,700 elections in 12 s. On four local nodes, one audit moved 550 leaderships, copied 56 replicas and split about 50 ranges. | Its reads counted as traffic. They also made the node pace its chores as if it had callers. | They are not counted. The same audit moves and splits nothing. |
-| By reading, a page that failed put off the rest of its leader's ranges until all other leaders had ended. | The node was taken for dead. | Each of 16 lanes ends at its own first failure. |
-| By reading, each line that was to be checked again cost a pass over all ranges. | | A binary search |
+| Each leader had one page under way, of two round trips to the slowest node, or six under traffic. | One loop for each leader | None. [Several pages at once](patches/audit-pages-at-once.patch) had [callers refused](bugs/verify-refuses-quiet-callers.md), and were taken out. |
+| The twelve had 2,700 elections in 12 s. On four local nodes, one audit moved 550 leaderships, copied 56 replicas and split about 50 ranges. | Its reads counted as traffic. They also made the node pace its chores as if it had callers. | They are not counted for their ranges. The same audit moves and splits nothing. |
 
 Every line is still compared from both sides, by the same reads. We did not build one request for many lines, which needs a new command, or sums of hashes, which differ whenever there is traffic.
 
@@ -97,7 +95,7 @@ Every line is still compared from both sides, by the same reads. We did not buil
 | Six nodes, 700 ranges and 637,000 lines, in turn on that quiet VM | Over about 25, three times | 12.8, 12.7, 12.3 |
 | Three nodes, 350 ranges and 318,000 lines, once on six shared cores | 28.2 | 12.7 |
 
-The times are of all of `verify`. In the first row we had allowed a run only 70 s, of which making the carts takes about 43, and the earlier build never ended. The cures were not timed apart, or under traffic, and these runs had two pages for each core.
+The times are of all of `verify`. In the first row we had allowed a run only 70 s, of which making the carts takes about 43, and the earlier build never ended. **These runs had the pages at once, and an audit that had the whole node, so most of this gain is gone.** What stays took 5.1 s on four near nodes under light traffic, against 6.2.
 
 ## A long absence
 

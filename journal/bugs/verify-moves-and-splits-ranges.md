@@ -6,6 +6,6 @@
 
 **Cause.** The audit reads the other side of every line, and those reads counted as the ranges' traffic. So ranges looked hot for as long as the audit was passing them.
 
-**Fix.** [They are not counted](../rebuilds-and-audits-at-scale.md#the-audit-of-carts), for a range or for its node. `larch_commands_total` no longer has them.
+**Fix.** [They are not counted](../rebuilds-and-audits-at-scale.md#the-audit-of-carts), for a range. They [must still count for its node](verify-refuses-quiet-callers.md).
 
-**Test.** `TestAnAuditOfCartsIsNoTraffic`.
+**Test.** `TestAnAuditOfCartsIsTrafficOfTheNodeButNotOfARange`.

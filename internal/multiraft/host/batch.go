@@ -274,7 +274,7 @@ func (b *batch) countTraffic() {
 	for i := range b.visits {
 		tally := &b.visits[i].traffic
 		tally.close()
-		reads, writes = reads+tally.reads, writes+tally.writes
+		reads, writes = reads+tally.reads+tally.audits, writes+tally.writes
 	}
 	b.host.counts.reads.Add(reads)
 	b.host.counts.writes.Add(writes)

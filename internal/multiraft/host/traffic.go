@@ -29,19 +29,21 @@ type trafficTally struct {
 	before        uint64 // the range's commands when the tally was opened
 	reads, writes uint64
 	cartWrites    uint64
+	audits        uint64 // reads that count for the node alone
 }
 
 func (t *traffic) open() trafficTally {
 	return trafficTally{of: t, before: t.reads.Load() + t.writes.Load()}
 }
 
-// count leaves out the reads of an audit of carts. That has passed a range within seconds, so it is no reason to move
-// or split one, and nor should the node's chores give way to it.
+// count keeps the reads of an audit of carts apart. That has passed a range within seconds, so it is no reason to move
+// or split one. But it fills the node's queues as callers do, and they are refused unless the node allows for it.
 func (t *trafficTally) count(c *command.Call, writes bool) {
+	n := uint64(len(c.Commands))
 	if op := c.Commands[0].Op; op == command.CartList || op == command.CartPeek {
+		t.audits += n
 		return
 	}
-	n := uint64(len(c.Commands))
 	if writes {
 		t.writes += n
 	} else {

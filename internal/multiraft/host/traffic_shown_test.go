@@ -22,14 +22,14 @@ func TestTheStartOfAListingIsNotShownAsAKey(t *testing.T) {
 	}
 }
 
-// Otherwise larch verify would move leaderships and split ranges, and its checksums would wait for its own reads.
-func TestAnAuditOfCartsIsNoTraffic(t *testing.T) {
+// Otherwise larch verify would move leaderships and split ranges, or have callers refused.
+func TestAnAuditOfCartsIsTrafficOfTheNodeButNotOfARange(t *testing.T) {
 	var counted traffic
 	tally := counted.open()
 	for _, op := range []command.Op{command.CartList, command.CartPeek, command.CartGet} {
 		tally.count(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op}}}}, false)
 	}
-	if tally.close(); counted.reads.Load() != 1 {
-		t.Errorf("%d reads were counted, of which only one was a caller's", counted.reads.Load())
+	if tally.close(); counted.reads.Load() != 1 || tally.audits != 2 {
+		t.Errorf("the range has %d reads, and the node %d more", counted.reads.Load(), tally.audits)
 	}
 }

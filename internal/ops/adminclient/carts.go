@@ -1,29 +1,21 @@
 package adminclient
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
 )
 
-const (
-	// cartPageTimeout allows for each of the few rounds of reads in one page to wait out an election.
-	cartPageTimeout = 30 * time.Second
-	// cartPagesPerLeader is of how many ranges a leader is asked for a page at once. It decides how many it works on.
-	cartPagesPerLeader = 16
-)
+// cartPageTimeout allows for each of the few rounds of reads in one page to wait out an election.
+const cartPageTimeout = 30 * time.Second
 
 // CartAudit is the outcome of AuditCarts.
 type CartAudit struct {
@@ -257,11 +249,8 @@ func (a *cartAuditor) round(ctx context.Context, r *roster) {
 	work, left := map[uint32][]cartWork{}, a.left
 	a.left = nil
 	for _, rest := range left {
-		for _, v := range views[firstToReach(views, rest.Start):] {
-			if rest == nil {
-				break
-			}
-			if spanOf(v.Range).Contains(string(rest.Start)) {
+		for _, v := range views {
+			if rest != nil && spanOf(v.Range).Contains(string(rest.Start)) {
 				var part *adminpb.CartAuditRequest
 				part, rest = cutAt(rest, v.End)
 				work[v.leader.Node] = append(work[v.leader.Node], cartWork{part, labelOf(v.Range)})
@@ -271,42 +260,19 @@ func (a *cartAuditor) round(ctx context.Context, r *roster) {
 			a.left, a.failure = append(a.left, rest), fmt.Errorf("the range of %q has no leader", rest.Start)
 		}
 	}
-	inParallel(work, func(node uint32, all []cartWork) { a.auditAt(ctx, r, node, all) })
-}
-
-// firstToReach returns the place of the last of some sorted ranges that begins at a key or before, or else zero.
-func firstToReach(views []*view, key []byte) int {
-	later := sort.Search(len(views), func(i int) bool { return bytes.Compare(views[i].Start, key) > 0 })
-	return max(later-1, 0)
-}
-
-// auditAt has one node audit some keys, in several lanes. A lane ends at its first failure, so a node that is down is
-// soon asked no more in this round, and one page that fails does not hold up the others.
-func (a *cartAuditor) auditAt(ctx context.Context, r *roster, node uint32, all []cartWork) {
-	queue := make(chan cartWork, len(all))
-	for _, w := range all {
-		queue <- w
-	}
-	close(queue)
-	var lanes errgroup.Group
-	for range min(len(all), cartPagesPerLeader) {
-		lanes.Go(func() error {
-			for w := range queue {
-				for w.CartAuditRequest != nil {
-					reply, err := ask(ctx, r, node, cartPageTimeout, adminpb.AdminClient.AuditCarts, w.CartAuditRequest)
-					if a.take(w, reply, err); err != nil {
-						return err
-					}
-					w.CartAuditRequest = reply.GetNext()
+	inParallel(work, func(node uint32, all []cartWork) {
+		var err error
+		for _, w := range all {
+			for w.CartAuditRequest != nil {
+				var reply *adminpb.CartAuditReply
+				if err == nil { // a node that has failed once is not asked again in this round
+					reply, err = ask(ctx, r, node, cartPageTimeout, adminpb.AdminClient.AuditCarts, w.CartAuditRequest)
 				}
+				a.take(w, reply, err)
+				w.CartAuditRequest = reply.GetNext()
 			}
-			return nil
-		})
-	}
-	err := lanes.Wait()
-	for w := range queue { // which has any only if every lane has failed
-		a.take(w, nil, err)
-	}
+		}
+	})
 }
 
 // cutAt divides a request at the end of a range. The rest is nil if the request ends there or sooner.

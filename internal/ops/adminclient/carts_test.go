@@ -2,10 +2,8 @@ package adminclient
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,60 +59,6 @@ func TestVerifyChecksABusyCartAgainOrNamesIt(t *testing.T) {
 			client.verifyCarts(t.Context(), v)
 			if v.OK != (c.says == "") || len(v.Problems) > 1 || !strings.Contains(fmt.Sprint(v.Problems), c.says) {
 				t.Errorf("%+v: %+v", c, v)
-			}
-		})
-	}
-}
-
-func TestALeaderAuditsSeveralRangesAtOnceAndEachPageOnce(t *testing.T) {
-	const ranges, pagesEach, pageTime = 4 * cartPagesPerLeader, 2, time.Second
-	list := &adminpb.ReplicaList{}
-	for i := range uint64(ranges) {
-		r := bounded(2+i, fmt.Sprintf("%02d", i), fmt.Sprintf("%02d", i+1), 1)
-		leader := replicaOf(r, 1, 1, 1)
-		leader.Leading, list.Replicas = true, append(list.Replicas, leader)
-	}
-	list.Replicas[0].Range.Start, list.Replicas[ranges-1].Range.End = nil, nil
-	replies := map[string]proto.Message{
-		adminpb.Admin_Directory_FullMethodName: &adminpb.DirectoryReply{
-			Cluster: 1, Nodes: []*adminpb.Node{{Id: 1, Addr: "n1"}},
-		},
-		adminpb.Admin_Summarize_FullMethodName:    &adminpb.Summary{},
-		adminpb.Admin_ListReplicas_FullMethodName: list,
-	}
-	for failures, allowed := range map[int64]time.Duration{
-		0: ranges / cartPagesPerLeader * pagesEach * pageTime, 1: ranges * pageTime / 4, ranges: ranges * pageTime / 4,
-	} {
-		var calls atomic.Int64
-		serve := func(
-			_ context.Context, method string, request, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker,
-			_ ...grpc.CallOption,
-		) error {
-			page, isAudit := request.(*adminpb.CartAuditRequest)
-			if !isAudit {
-				proto.Merge(reply.(proto.Message), replies[method])
-				return nil
-			}
-			if calls.Add(1) <= failures {
-				return errors.New("a range did not answer")
-			}
-			time.Sleep(pageTime)
-			found := reply.(*adminpb.CartAuditReply)
-			if found.Lines = 1; len(page.Name) < pagesEach-1 {
-				found.Next = &adminpb.CartAuditRequest{Start: page.Start, Name: append(page.Name, 'x'), End: page.End}
-			}
-			return nil
-		}
-		synctest.Test(t, func(t *testing.T) {
-			client := New([]string{"n1"}, grpc.WithUnaryInterceptor(serve))
-			defer client.Close()
-			began := time.Now()
-			audit, err := client.AuditCarts(t.Context())
-			if err != nil {
-				t.Fatal(err)
-			}
-			if took := time.Since(began); audit.Lines != ranges*pagesEach || took > allowed {
-				t.Errorf("with %d failures, %d pages of %d took %v", failures, audit.Lines, ranges*pagesEach, took)
 			}
 		})
 	}

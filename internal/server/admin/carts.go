@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc/status"
-
 	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
@@ -18,10 +16,6 @@ import (
 
 // To audit or to mend, a node asks others, since only a node may read a line or mend one.
 
-// auditPagesAtOnce is on how many pages of an audit a node works. Each spends most of its time waiting for other nodes,
-// but has some megabytes of reads under way there. Any more of those have callers refused, however few they are.
-const auditPagesAtOnce = 2
-
 func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditRequest) (*adminpb.CartAuditReply, error) {
 	m, err := member(ctx, s.Core)
 	if err != nil {
@@ -29,9 +23,6 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 	}
 	from := carts.Cursor{Key: string(request.Start), Name: string(request.Name)}
 	page := cartaudit.Request{From: from, End: string(request.End), SalesSince: command.LogicalTime(request.SalesSince)}
-	if err := s.auditing.Acquire(ctx, 1); err != nil {
-		return nil, status.FromContextError(err).Err()
-	}
 	var found cartaudit.Findings
 	err = await(ctx, func(done func(error)) {
 		budget := m.Host.Chores()
@@ -39,7 +30,6 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 			began := time.Now()
 			cartaudit.Run(m.Router, page, func(f cartaudit.Findings, err error) {
 				budget.Charge(chores.Verify, chores.Cost{Time: time.Since(began)})
-				s.auditing.Release(1)
 				found = f
 				done(err)
 			})

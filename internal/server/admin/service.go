@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -58,7 +57,6 @@ type Node struct {
 func Register(server grpc.ServiceRegistrar, n Node) {
 	adminpb.RegisterAdminServer(server, service{
 		Node: n, images: new(openImages), transfers: new(transfers), listing: new(sync.Mutex), process: rand.Uint64() | 1,
-		auditing: semaphore.NewWeighted(auditPagesAtOnce),
 	})
 	adminpb.RegisterMembershipServer(server, membership{core: n.Core})
 }
@@ -73,8 +71,6 @@ type service struct {
 	transfers *transfers
 	// listing lets one call at a time decode all of the directory's ranges.
 	listing *sync.Mutex
-	// auditing has a place for each page of an audit of carts that may be under way.
-	auditing *semaphore.Weighted
 	// process tells this opening of the folder from any other, and from a copy that shares its cluster and node.
 	process uint64
 }
