@@ -69,6 +69,26 @@ func TestAWriteAfterAnIdleSpellIsDatedByATickThatWasHeardAndIsNotOld(t *testing.
 	}
 }
 
+func TestAConnectionLearnsOfAShorterWindowWhenItsDateIsRefused(t *testing.T) {
+	eachForm(t, func(t *testing.T, f form) {
+		const later = firstTick + 500
+		s := startScripted(t, 1, inTurn(":1", tooOld, ":1"))
+		s.idWindowMs.Store(time.Hour.Milliseconds())
+		d := f.start(t, settings{Addresses: s.addresses})
+		d.expect(add, result(1))
+		s.idWindowMs.Store(time.Second.Milliseconds())
+		d.expect(add, result(1))
+		s.tick.Store(later)
+		time.Sleep(time.Second)
+		d.expect(add, result(1))
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if last := s.dates[len(s.dates)-1]; last != later {
+			t.Errorf("a window later, a write is dated %d, and not %d", last, later)
+		}
+	})
+}
+
 func TestANodeThatDatesNoWritesIsUsedAllTheSame(t *testing.T) {
 	eachForm(t, func(t *testing.T, f form) {
 		nodes := startScripted(t, 1, inTurn(hangUp, ":1"))

@@ -11,7 +11,7 @@ const OF_ONE_ATTEMPT: ErrorClass[] = [
 // These bring no id of their own, under which a WRONGTYPE could be recorded.
 const ON_A_HOLD: unknown[] = ["STOCK.COMMIT", "STOCK.RELEASE", "STOCK.EXTEND"];
 // A node begins so when it refuses a write for its date.
-const TOO_OLD = "TRYAGAIN sent too long ago";
+export const TOO_OLD = "TRYAGAIN sent too long ago";
 
 /** A command, and what has become of it. */
 export class Call {

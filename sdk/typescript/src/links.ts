@@ -38,6 +38,11 @@ export class Link {
     this.#tickLastsMs = Math.min(TICK_LASTS_WINDOWS * windowMs, LONGEST_TICK_MS);
   }
 
+  /** Follows a sign that the window has been shortened. The next write asks for it. */
+  forgetIdWindow(): void {
+    this.#tickLastsMs = -1;
+  }
+
   /** Reports whether a write that had the last tick for its date could not be repeated for long enough. */
   hasOldTick(): boolean {
     return this.#tick !== undefined && performance.now() - this.#tickHeardAt > this.#tickLastsMs;

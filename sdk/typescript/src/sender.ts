@@ -1,7 +1,7 @@
 /** Sends commands until each has an outcome: through which node, how often, and for how long. */
 
 import {setTimeout as sleep} from "node:timers/promises";
-import type {Call} from "./calls.js";
+import {type Call, TOO_OLD} from "./calls.js";
 import type {Address, Limits, OnReplies} from "./connection.js";
 import {ClosedError, LarchError, NotAppliedError} from "./errors.js";
 import type {Link} from "./links.js";
@@ -205,6 +205,7 @@ export class Sender {
       if (!call.ended) refusal = (replies[i] as Error).message.replaceAll("\t", " ");
     });
     if (refusal) this.#refusalTookMs = performance.now() - sentAt;
+    if (refusal?.startsWith(TOO_OLD)) link.forgetIdWindow();
     if (refusal && !calls.some(call => call.ended)) link.noteRefusal(sentAt);
     else link.noteService();
     return refusal;

@@ -18,7 +18,7 @@ _OF_ONE_ATTEMPT = (
 # These bring no id of their own, under which a WRONGTYPE could be recorded.
 _ON_A_HOLD = (b"STOCK.COMMIT", b"STOCK.RELEASE", b"STOCK.EXTEND")
 # A node begins so when it refuses a write for its date.
-_TOO_OLD = "TRYAGAIN sent too long ago"
+TOO_OLD = "TRYAGAIN sent too long ago"
 
 
 class Call:
@@ -54,7 +54,7 @@ class Call:
             self.give_up(errors.InvalidError(reason))
         elif kind in _OF_ONE_ATTEMPT or (kind is errors.WrongTypeError and self.command.words[0] in _ON_A_HOLD):
             self.give_up(kind(reason))
-        elif self.doubted_since is not None and reason.startswith(_TOO_OLD):
+        elif self.doubted_since is not None and reason.startswith(TOO_OLD):
             self.give_up(errors.NotAppliedError("its id may be forgotten, so it is not safe to repeat; read the count"))
         elif kind is errors.InsufficientError:
             short = shortages(self.command, reason)

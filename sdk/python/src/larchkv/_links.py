@@ -41,6 +41,10 @@ class Link:
         """Takes the id window that the node has just told."""
         self._tick_lasts_seconds = min(TICK_LASTS_WINDOWS * seconds, LONGEST_TICK_SECONDS)
 
+    def forget_id_window(self) -> None:
+        """Follows a sign that the window has been shortened. The next write asks for it."""
+        self._tick_lasts_seconds = -1.0
+
     def has_old_tick(self) -> bool:
         """Reports whether a write that had the last tick for its date could not be repeated for long enough."""
         return self._tick is not None and time.monotonic() - self._tick_heard_at > self._tick_lasts_seconds

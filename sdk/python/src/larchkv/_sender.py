@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ._batches import waves
-from ._calls import Call
+from ._calls import TOO_OLD, Call
 from ._io import FAILURES, Address, Runtime
 from ._links import Link
 from ._nodes import MAX_PATIENCE, Nodes, describe_failure
@@ -195,6 +195,8 @@ class Sender:
                 call.doubt(sent_at, link.date)
         if refusal:
             self._refusal_took = time.monotonic() - sent_at
+            if refusal.startswith(TOO_OLD):
+                link.forget_id_window()
         if refusal and not any(call.ended for call in calls):
             link.note_refusal(sent_at)
         else:
