@@ -842,5 +842,7 @@ It found none of them looser.
 | `TestASilentTransferGivesWayToAnOfferThatIsRefused` | Offers go on for 6 s from the sender's death, where there was one. The transfer must end as soon after that death as before. | That one offer of the same keys ended it at once [was the bug](bugs/refused-offer-drops-snapshots.md). |
 | Five scenarios of recovery | Their expected reports gained the keys that are "beyond mend". | [`recover` now names them](bugs/long-absent-survivor-halves-transfer.md). |
 | `TestAWriteAfterAnIdleSpellIsNotDatedAheadOfTicksThatHaveStoodStill`, now `…IsDatedByATickThatWasHeardAndIsNotOld` | It demands the exact date, where it had a bound, and has a short spell too. | [A date is no longer an estimate](bugs/postdated-copy-counts-twice.md). |
+| `TestACopyForBalanceWaitsForRepairsAndForRatesToSettle`, now `…ButNotForAnOverloadToEnd` | It lost the cases of rates in doubt. | [That rule is gone](bugs/pressed-trio-is-never-relieved.md). |
 
 An independent review read the first six rows. It found the first two looser for refusals, and justified. It found the others as strict, but noted that two of the scenarios now expect a warning that errs.
+Another found the last but one stricter. It found the last right, but noted that it also passes with the bug.

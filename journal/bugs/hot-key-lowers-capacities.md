@@ -7,6 +7,6 @@
 
 **Cause, by reading.** A node tells a hot key by the commands that it serves, and costly ones lower that count. [Its capacity then falls every 2 s](shared-machines-pile-up-leaderships.md#refusals-are-not-lateness), and is held for five minutes.
 
-**Why it stays.** The fall is what moves the node's other ranges out of harm's way. A lowered capacity rises within seconds as soon as any neighbour is not at ease, so until then the others are carrying its share without trouble.
+**Why it stays.** The fall is what moves the node's other ranges out of harm's way. A lowered capacity rises within seconds as soon as a neighbour is pressed, so until then the others are carrying its share without trouble.
 
 **Test.** None.

@@ -12,6 +12,7 @@ So the same script still counted twice if the window had been cut after the till
 **Fix.** The estimate is gone: a date is the last tick that its connection heard. Such a date cannot be ahead, whatever the window and the ticks have done.
 
 **Cost.** A date is too early by the age of its tick. With a window of under five minutes, a write that follows a silence may have only a fifth of it for its repeats.
+In a review's sweep of lost replies, 35 of 216 sales then ended as unknown with a window of 10 s, 4 of 159 with 15 s, and none of 33 with a day. None had before.
 Asking after two fifths of the window would have kept the half. But an earlier review's script then could not get its first copy out before its cut, on a crowded machine.
 If the window has been shortened unawares, a quiet till's first write can be refused once. It is then dated anew, or ends as unknown if it was in doubt.
 That refusal has the connection ask for the window. At first it did not, and an independent review showed a till whose every sale was refused once.

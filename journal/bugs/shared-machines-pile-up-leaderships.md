@@ -29,7 +29,8 @@ Nodes that merely pause [refuse for no two seconds in a row](../a-pause-is-no-ov
 | Going by stolen time, which the kernel reports | Not built. It would tell a host's doing at once, but not a slow processor's or a container's limit. |
 | Keeping a range's last rate while its node refuses | Not built. The second step makes up for the rate that is hidden. |
 
-Quick relief also means that no neighbour stays pressed, so lowered capacities never rose early. They now rise beside any neighbour that is not at ease.
+Quick relief also means that no neighbour stays pressed, so lowered capacities never rose early. They now also rise for a neighbour that has been pressed since their own level settled, until all are at ease.
+At first any neighbour that was not at ease would do. Three weak nodes of twelve then rose and fell in turn for each other's sake, as `TestUnequalNodesComeToRest` showed.
 
 **A wrong guess.** At first the node fell by the largest step, every 2 s for as long as it refused. On [sixty VMs](../the-whole-shop-by-carts.md) that overshot: refusals outlast their cause, since callers retry.
 Nodes that were a tenth over their limit fell to an eighth. Others then carried 46,000 commands a second beside a mean of 30,000, and fell in turn. In 10,000 commands, 50 to 300 were given up.

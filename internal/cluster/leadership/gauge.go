@@ -123,7 +123,7 @@ type Outcome struct {
 //
 // A node that has been relieved always looks well, so looking well is no reason to give it the same load again. Its
 // level therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold. But it does not
-// keep idle processors from a neighbour that is not at ease. Otherwise spells of stolen time that strike every node in
+// keep idle processors from a neighbour that needs them. Otherwise spells of stolen time that strike every node in
 // turn would lower most levels, and leave the rest to carry the cluster.
 type Gauge struct {
 	cores int
@@ -136,6 +136,9 @@ type Gauge struct {
 	// The level rises at riseAt, after a hold that is zero unless the node has had one lately.
 	hold, riseAt time.Duration
 	isRising     bool // the hold is over, so a step down is a relapse
+	// isWanted says that a neighbour has been pressed since the level settled, and that not all are at ease again.
+	// Nodes that have fallen together do not want each other, or they would keep rising and falling in turn.
+	isWanted bool
 
 	room       room
 	withdrawal withdrawal
@@ -259,14 +262,16 @@ func (g *Gauge) lower(now time.Duration, by float64) {
 	}
 	g.level, g.hold, g.isRising = max(g.level*by, leastLevel), max(g.hold, firstHold), false
 	g.settlesAt, g.cutAt, g.riseAt = now+firstCutAfter, now+nextCutAfter, now+g.hold
+	g.isWanted = false
 	g.room.noteLowered(now)
 }
 
 func (g *Gauge) recover(now time.Duration, s Signs) {
 	// If the others are pressed in its stead, a node tries again at once, unless a second try has failed already.
 	mayRetry := s.isMostlyPressed() && g.hold == firstHold && !g.isRising && now >= g.pressedUntil+nextCutAfter
+	g.isWanted = s.atEase < s.all && (g.isWanted || s.pressed > 0 && now >= g.settlesAt)
 	switch rise := g.room.rise(now, s.Occupied); {
-	case g.level < 1 && rise > 1 && s.atEase < s.all:
+	case g.level < 1 && rise > 1 && (s.pressed > 0 || g.isWanted):
 		g.level = min(g.level*rise, 1)
 	case g.level < 1 && (now >= g.riseAt || mayRetry):
 		g.level, g.riseAt, g.isRising = min(g.level/step, 1), now+riseEvery, true
