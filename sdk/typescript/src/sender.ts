@@ -119,8 +119,11 @@ export class Sender {
         break;
       }
       await sleep(delayMs);
-      problem = await this.#attempt(calls);
-      if (!problem) return;
+      const next = await this.#attempt(calls);
+      if (!next) return;
+      // A survey that the deadline has cut short says less than the one before it.
+      const isLate = !this.#hasTimeAfter(FIRST_PAUSE_MS, calls);
+      if (nodes.surveyed || !isLate || !(next instanceof NotAppliedError)) problem = next;
     }
     for (const call of calls) if (!call.ended) call.giveUp(problem);
   }

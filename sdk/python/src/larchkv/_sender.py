@@ -86,11 +86,15 @@ class Sender:
         self._nodes.forget_parent_process()
         pause = FIRST_PAUSE
         unusable: set[Address] = set()  # These nodes have refused the token, or are of another cluster.
+        problem: LarchError | None = None
         while True:
             try:
                 return await self._attempt(calls)
             except LarchError as error:
-                problem = error
+                # A survey that the deadline has cut short says less than the one before it.
+                is_late = not self._has_time_after(FIRST_PAUSE, calls)
+                if problem is None or self._nodes.surveyed or not is_late or not isinstance(error, NotAppliedError):
+                    problem = error
             calls = [call for call in calls if not call.ended]
             if isinstance(problem, ClosedError):
                 break
