@@ -702,6 +702,7 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [In a large cluster, a crowded link passed for dead, and every node gave up its leaderships](crowded-link-passes-for-dead.md)
 - [A client whose deadlines passed on the way made idle nodes count as overloaded](hasty-client-overloads-idle-nodes.md)
 - [A hot key whose commands are costly lowers its leader's capacity for minutes (open)](hot-key-lowers-capacities.md)
+- [A package's last try could hide why it had refused a cluster](last-survey-hides-the-reason.md)
 - [A node that was late with its probes campaigned thousands of times a second](late-node-campaigns-without-end.md)
 - [Three overloaded nodes were never relieved by three idle ones](pressed-trio-is-never-relieved.md)
 - [A node that was elected while it replayed the endings of carts kept those ranges (open)](replaying-leader-keeps-its-ranges.md)
